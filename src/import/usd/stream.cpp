@@ -144,7 +144,8 @@ class StreamReader {
                 prototype, key, memory, place = record.place()] {
       const MeshOutput output = [&](Mesh mesh) {
         if (light_shape) light_shapes_.add(*light_shape, mesh, transform);
-        if (prototype != nullptr && !is_black(mesh.material->parameters.emission) && !mesh.material->network.facts().stores_emission)
+        if (prototype != nullptr && !is_black(mesh.material->parameters.emission) &&
+            !mesh.material->network.facts().stores_emission)
           prototype->emits = true;
         sink_.add_mesh(tables_.tabulate(std::move(mesh)), transform, key, place);
       };

@@ -65,7 +65,8 @@ inline bool is_sheet(const Region& region, const RegionSurface& surface,
 
 template <typename Kind>
 [[gnu::noinline, gnu::flatten]] bool is_cut_out(const Query& query, const TriangleRay& object_ray,
-                                                const Whereabouts& where, uint32_t primitive, float distance) {
+                                                const Whereabouts& where, uint32_t primitive,
+                                                float distance) {
   const Region& region = *where.region;
   const auto& record = Kind::records(region)[primitive];
   const TextureBinding& cut_out = region.bindings[region.surfaces[record.surface].cut_out];
@@ -75,7 +76,8 @@ template <typename Kind>
     presence = presence_at(uv, cut_out, where.resident->mask(cut_out.texture));
   }
   if (has_computed_presence(region, region.surfaces[record.surface])) [[unlikely]] {
-    presence = computed_presence<Kind>(region, record, object_ray.ray, *query.traits, distance, presence);
+    presence =
+        computed_presence<Kind>(region, record, object_ray.ray, *query.traits, distance, presence);
   }
   if (presence >= 1) return false;
   // Neighbours must not each have a chance to stop the ray.
