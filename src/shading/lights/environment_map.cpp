@@ -89,6 +89,8 @@ EnvironmentMap::EnvironmentMap(const EnvironmentLight& light,
     across.emplace_back(column, columns, image_->width);
   std::vector<double> weights;
   weights.reserve(size_t{columns} * rows);
+  std::vector<float> solid_angles;
+  solid_angles.reserve(weights.capacity());
   for (uint32_t row = 0; row < rows; ++row) {
     const std::vector<double> brightness = mean_brightness(row, rows, across);
     for (uint32_t first = 0; first < columns; first += kLaneCount) {
@@ -99,11 +101,14 @@ EnvironmentMap::EnvironmentMap(const EnvironmentLight& light,
       const WideVec3 direction = normalize(widen(to_world_) * local);
       for (const int lane : Mask::first(min<size_t>(columns - first, kLaneCount))) {
         weights.push_back(brightness[first + lane] * solid_angle[lane]);
+        solid_angles.push_back(to_float(solid_angle[lane]));
         total_ += weights.back();
         moment_ += to_double(in_lane(direction, lane)) * weights.back();
       }
     }
   }
+  for (size_t i = 0; total_ > 0 && i < weights.size(); ++i)
+    uneven_share_ += max(0.0, weights[i] / total_ - solid_angles[i] / (2 * std::numbers::pi));
   distribution_ = coarsest_fit(weights, columns, rows);
 }
 

@@ -18,6 +18,8 @@ class EnvironmentMap {
   LightSamples sample(const Receivers& receivers, WideVec2 u) const;
   Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
   Doubles irradiance_guess(const Receivers& receivers) const;
+  // Of its light, what lies above twice the mean brightness. An even hemisphere has none.
+  double uneven_share() const { return uneven_share_; }
 
   // The image is not counted.
   size_t resident_bytes() const;
@@ -43,6 +45,7 @@ class EnvironmentMap {
   // The integrals over the sphere of brightness, and of brightness times direction.
   double total_ = 0;
   Vec3d moment_;
+  double uneven_share_ = 0;
 };
 
 }  // namespace ferry

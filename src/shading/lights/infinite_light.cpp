@@ -8,6 +8,7 @@ namespace {
 
 // In degrees. A smaller disk would hold too few float directions, and counts as one direction.
 constexpr double kLeastSunAngle = 0.01;
+constexpr double kLeastNeed = 1.0 / 32;  // See journal/cost-of-a-path.md.
 
 LightPoses poses_for(const Receivers& receivers, const LightCourse& course) {
   return {true, receivers, [&](int) { return &course; }};
@@ -80,6 +81,14 @@ Doubles InfiniteLight::irradiance_guess(const Receivers& receivers) const {
     return std::visit([&](const auto& light) { return light.irradiance_guess(own); }, source);
   };
   return course ? at_rest(poses_for(receivers, *course).at_rest(receivers)) : at_rest(receivers);
+}
+
+double InfiniteLight::need_for_samples() const {
+  if (std::holds_alternative<Sun>(source) || traits.is_only_sampled() ||
+      traits.diffuse != traits.specular)
+    return 1;
+  const auto* map = std::get_if<EnvironmentMap>(&source);
+  return max(kLeastNeed, map != nullptr ? map->uneven_share() : 0);
 }
 
 }  // namespace ferry

@@ -51,6 +51,8 @@ struct InfiniteLight {
   LightSamples sample(const Receivers& receivers, WideVec2 u) const;
   Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
   Doubles irradiance_guess(const Receivers& receivers) const;
+  // The share of its light that a receiver's own next ray would not find as well as a sample does.
+  double need_for_samples() const;
 
   std::variant<UniformSky, EnvironmentMap, Sun> source;
   LightTraits traits;

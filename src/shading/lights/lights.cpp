@@ -31,7 +31,8 @@ class Lights::Odds {
       : Odds(lights, lanes, receivers, receivers, 1) {}
 
   // The trees are surveyed for `lit`, and their guesses are multiplied by `scale`.
-  Odds(const Lights& lights, Mask lanes, const Receivers& receivers, const auto& lit, Doubles scale)
+  template <typename Lit>
+  Odds(const Lights& lights, Mask lanes, const Receivers& receivers, const Lit& lit, Doubles scale)
       : survey_(lights.trees_[0].tree.survey(lanes, lit)),
         is_certain_(lights.infinite_.empty() && lights.trees_.size() == 1) {
     const auto weigh = [&](Doubles irradiance, LinkSet set) {
@@ -41,8 +42,9 @@ class Lights::Odds {
       return weight;
     };
     for (const InfiniteLight& light : lights.infinite_) {
-      infinite_.push_back(
-          weigh(light.irradiance_guess(receivers) * double{most_factor(light.traits)},
+      // Fog has no rays that share the work of finding light.
+      const double need = std::is_same_v<Lit, Receivers> ? light.need_for_samples() : 1;
+      infinite_.push_back(weigh(light.irradiance_guess(receivers) * (need * most_factor(light.traits)),
                 light.traits.receivers));
     }
     // A set that lacks a lane's object adds an exact zero, so the other lanes change no bit of it.
