@@ -12,6 +12,7 @@ constexpr uint32_t kFineSteps = 128;
 constexpr int kBitsOfStepsToDouble = 5;
 // The share of walks that are not guided. They find the light that comes through a thin part.
 constexpr float kPlainShare = 0.25f;
+constexpr float kLeastOdds = 0.1f;
 constexpr float kMostDecay = 0.9f;
 
 WideRgb each(const WideRgb& c, auto function) {
@@ -76,8 +77,11 @@ SubsurfaceMedium SubsurfaceMedium::at_step(Words step) const {
   const WideRgb nearness = fading(medium.extinction * decay_ * max(-height, 0));
   // A guided turn does not follow the phase function.
   const Floats plain = select(medium.anisotropy == 0, Floats(kPlainShare), Floats(1));
-  plain_ = weight * (plain / 3);
-  guided_ = weight * nearness * ((1 - plain) / 3);
+  // A channel is followed the more often the more it reflects, which is about (1 - decay)^2.
+  const WideRgb odds = each(decay_, [](Floats decay) { return square(1 - decay) + kLeastOdds; });
+  const WideRgb followed = weight * odds * (1 / sum(odds));
+  plain_ = followed * plain;
+  guided_ = followed * nearness * (1 - plain);
   promise_ = sum(plain_ + guided_);
 }
 
