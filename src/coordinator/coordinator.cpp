@@ -2,14 +2,21 @@
 
 #include "coordinator/leader.h"
 #include "coordinator/released/records.h"
+#include "coordinator/stored/restorer.h"
 #include "protocol/link_metrics.h"
+#include "protocol/stored/store_reader.h"
 
 namespace ferry {
 
 Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport& transport,
                          Metadata& metadata)
     : options_(std::move(options)), runtime_(runtime) {
+  store_ = std::make_unique<StoreLink>(runtime, options_.open_store);
+  store_reader_ = std::make_unique<StoreReader>(runtime, *store_, [this](const Address& address) {
+    report_doubt(*endpoint_, endpoint_->transport().address(), address);
+  });
   Endpoint::Handlers on_wire;
+  on_wire.call_store = std::bind_front(&StoreReader::serve, store_reader_.get());
   on_wire.on_request = [this](const pb::Request& request, const Endpoint::Respond& respond) {
     if (!leader_) return respond(error_response("this coordinator does not lead"));
     leader_->serve(request, respond);
@@ -38,6 +45,7 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   };
   on_vote.on_deposed = [this] {
     leader_.reset();
+    restorer_.reset();
     pending_.turn_away_all("this coordinator no longer leads");
   };
   election_ =
@@ -47,14 +55,18 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
 Coordinator::~Coordinator() = default;
 
 void Coordinator::lead(const Election::Entries& entries) {
+  if (entries.contains(Restorer::kKey)) {
+    restorer_ = std::make_unique<Restorer>(options_, runtime_, *election_, *store_, entries);
+    return;
+  }
   released::refuse_unreleased_records(entries);
   const auto start_over = [this](Gathering gathering) {
     gathering_ = std::make_unique<Gathering>(std::move(gathering));
     term_of_gathering_ = election_->term() + 1;
     election_->start_over();
   };
-  leader_ =
-      std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, entries, start_over);
+  leader_ = std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, *store_, entries,
+                                     start_over);
 }
 
 void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
@@ -67,6 +79,7 @@ void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
           response.set_leader_url(election_->leader_url());
         answer(std::move(response));
       });
+  if (restorer_) return reply.try_again("a backup is being restored");
   if (!leader_) return reply.try_again("this coordinator does not lead");
   // Unknown fields could be of any size, and parts of a request are copied into etcd.
   request.DiscardUnknownFields();

@@ -12,6 +12,9 @@ namespace ferry {
 class Election;
 class Endpoint;
 class Leader;
+class Restorer;
+class StoreLink;
+class StoreReader;
 struct Gathering;
 
 // The coordinator role: it stands for election, and runs a Leader while it holds the term. All its
@@ -32,9 +35,12 @@ class Coordinator {
 
   CoordinatorOptions options_;
   Runtime& runtime_;
+  std::unique_ptr<StoreLink> store_;
+  std::unique_ptr<StoreReader> store_reader_;
   std::unique_ptr<Endpoint> endpoint_;
   std::unique_ptr<Election> election_;
   std::unique_ptr<Leader> leader_;
+  std::unique_ptr<Restorer> restorer_;
   // What its last leader gathered from the workers, and the one term in which that is up to date.
   std::unique_ptr<Gathering> gathering_;
   uint64_t term_of_gathering_ = 0;

@@ -1,11 +1,14 @@
 #pragma once
 
 #include "coordinator/api/api_handler.h"
+#include "coordinator/api/backup_api.h"
 #include "coordinator/api/gateway_api.h"
 #include "coordinator/blobs/blob_gc.h"
 #include "coordinator/recall/record_copier.h"
 #include "coordinator/recall/renewal.h"
 #include "coordinator/scenes/rollback_detector.h"
+#include "coordinator/scenes/scene_shelf.h"
+#include "coordinator/stored/store_keeper.h"
 
 namespace ferry {
 
@@ -15,7 +18,7 @@ namespace ferry {
 class Leader {
  public:
   Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-         Election& election, const Election::Entries& entries,
+         Election& election, StoreLink& store, const Election::Entries& entries,
          std::function<void(Gathering)> on_gathered);
 
   // Whether the worker follows another leader of this farm, whose term is no older than this one's.
@@ -58,8 +61,11 @@ class Leader {
   SceneLibrary library_;
   JobBoard board_;
   Renewal renewal_{context_, library_, board_};
+  SceneShelf shelf_{context_, membership_, directory_, library_};
+  StoreKeeper store_keeper_;
   Drainer drainer_;
   ApiHandler api_;
+  BackupApi backups_{context_, library_, board_, store_keeper_.backups()};
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
 
   bool is_loaded_ = false;  // Heartbeats are ignored until all the jobs are loaded.
