@@ -10,6 +10,9 @@ add_compile_options(-march=x86-64-v3 -ffp-contract=off -fno-math-errno -fno-trap
 # The vectorisers of gcc 12 break that promise in two ways: they fuse multiplications in spite of the
 # flag, and they drop the rounding in double(float(x)). See journal/exact-hits.md.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-tree-vectorize>)
+# Tuned for no processor, gcc 12 copies a record 16 bytes at a time and clears it with `rep stos`.
+# This is faster on AMD's too. See journal/cost-of-a-path.md.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-mtune=icelake-server>)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
 
 find_program(CCACHE ccache)
