@@ -119,7 +119,9 @@ void ShotOptions::add_to(CLI::App& command) {
       });
   add("--spp", "N", "Samples a pixel",
       [this](Text text) { samples_ = parse_whole_number(text, 1, kMaxSamples); });
-  add("--bounces", "N", "0 shows what emits, 1 adds direct light, and so on",
+  add("--bounces", "N",
+      "At surfaces: 0 shows what emits, 1 adds direct light, and so on. Hair and volumes have "
+      "limits of their own",
       [this](Text text) { bounces_ = parse_whole_number(text, 0, kMaxBounces); });
   add("--seed", "N", "Chooses the noise", [this](Text text) {
     seed_ = parse_whole_number(text, 0, std::numeric_limits<uint64_t>::max());

@@ -135,6 +135,9 @@ Shot redressed(Shot shot) {
                       {"hair_r_tint", kDim},
                       {"hair_tt_tint", kDim},
                       {"hair_trt_tint", kDim}}},
+                    // The steps of these two are shorter than a clearance.
+                    {"clay", {{"subsurface_weight", 1.0f}, {"subsurface_radius", 1e-12f}}},
+                    {"plaster", {{"subsurface_weight", 0.7f}, {"subsurface_radius", 1e-6f}}},
                     {.name = "*", .transmission_color = kDim},
                     {"frosted", {{"thin_walled", true}}}};
   return shot;

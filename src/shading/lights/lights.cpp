@@ -44,7 +44,8 @@ class Lights::Odds {
     for (const InfiniteLight& light : lights.infinite_) {
       // Fog has no rays that share the work of finding light.
       const double need = std::is_same_v<Lit, Receivers> ? light.need_for_samples() : 1;
-      infinite_.push_back(weigh(light.irradiance_guess(receivers) * (need * most_factor(light.traits)),
+      infinite_.push_back(
+          weigh(light.irradiance_guess(receivers) * (need * most_factor(light.traits)),
                 light.traits.receivers));
     }
     // A set that lacks a lane's object adds an exact zero, so the other lanes change no bit of it.
