@@ -22,7 +22,15 @@ change every path: the grid, links, lobe factors, lights without shadows, and wh
 
 **Hits stay,** because a byte of them saves three times as much: 2.4 µs for 75 bytes, against 3.4 µs for 380. So trails get only what a whole view of hits would leave.
 
+## Shadows in the steps
+
+A step has eight bytes for its shadow ray's fingerprint, with the answer in the low bits. That needs no lookup and no trial, so a new view records its shadows and the first edit gains. On a harbor of 600 MB, and with
+a faster shader than above, `waterfront` gave 0.92 to 0.95 for a new view, 1.96 with every light moved, and **4.7 at the first change of colour,** which had given 2.0. It takes 422 bytes a path.
+
+**The floor.** With every light moved, casting shadow rays is 45% of a worker's time, sampling lights and BSDFs about 15%, and reading the trails 8%.
+
 ## Wrong guesses
 
+- That `std::ranges::copy` of bytes is `memcpy`. From `const uint8_t` GCC 12 made it a loop of single bytes, which was 1.8% of a new view.
 - That huge pages would make fresh memory free. They take 0.03 ns a byte, against 0.55 for small ones. But this virtual machine's host takes free pages back, and those cost 2.5 ns a byte: 1 µs a path.
   So a view that only differs from the last in its seed, materials or objects frees that one's trails as it goes. A view with a new camera still pays, until the worker's room has been full once.

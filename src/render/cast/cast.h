@@ -12,21 +12,20 @@ struct Cast {
     return {ray, so_far, cursor, Goal::kClosestHit};
   }
   // Sheets of glass do not block it, and only mark its hit: see panes.h.
-  static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
+  static Hit met_by(const ShadowRay& shadow) {
     const Hit::Kind met = shadow.met_sheets ? Hit::Kind::kSheets : Hit::Kind::kNothing;
-    const auto [ray, distance] = shadow.leg();
-    return {ray,
-            {.distance = distance, .primitive = shadow.cut_threads, .kind = met},
-            cursor,
-            Goal::kAnyHit};
+    return {.distance = shadow.leg().distance, .primitive = shadow.cut_threads, .kind = met};
+  }
+  static Cast of_shadow(const ShadowRay& shadow, Cursor cursor = {}) {
+    return {shadow.leg().ray, met_by(shadow), cursor, Goal::kAnyHit};
   }
   // These two also pass through the objects that the frame's shot hides from such a ray.
   static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,
                       Cursor cursor = {}) {
-    Cast cast = of_path(path.ray, so_far, cursor);
-    cast.needs_every_id = false;
-    cast.salt = frame.salt_of(path.key.sample);
-    cast.traits = traits_of(frame, path);
+    Cast cast{path.ray, so_far,
+              cursor,   Goal::kClosestHit,
+              false,    frame.salt_of(path.key.sample),
+              nullptr,  traits_of(frame, path)};
     if (path.role == PathRay::Role::kPath) {
       cast.filter = frame.objects.sight_filter(path.sight(), path.may_fork());
     } else if (path.role == PathRay::Role::kWalk) {
@@ -37,11 +36,14 @@ struct Cast {
     return cast;
   }
   static Cast of_shadow(const Frame& frame, const ShadowRay& shadow, Cursor cursor = {}) {
-    Cast cast = of_shadow(shadow, cursor);
-    cast.salt = frame.salt_of(shadow.key.sample);
-    cast.traits = traits_of(frame, shadow);
-    cast.filter = frame.objects.shadow_filter(shadow.label.blockers);
-    return cast;
+    return {shadow.leg().ray,
+            met_by(shadow),
+            cursor,
+            Goal::kAnyHit,
+            true,
+            frame.salt_of(shadow.key.sample),
+            frame.objects.shadow_filter(shadow.label.blockers),
+            traits_of(frame, shadow)};
   }
 
   Query query() const { return {&ray, filter, &traits, salt, goal}; }

@@ -65,7 +65,7 @@ KeptSurfaces* PathMemo::surfaces_to_keep() {
   return is_writing_ ? &surfaces_ : nullptr;
 }
 
-TrailStep PathMemo::keep(const Landing& landing, const Hit& hit, Lineage lineage) {
+TrailStep PathMemo::keep(const Landing& landing, const Hit& hit, const Lineage& lineage) {
   if (landing.path->role == PathRay::Role::kWalk) return {};
   if (lineage.from && hit.kind == Hit::Kind::kNothing) {
     lineage.from.lead_out_of_the_scene();
@@ -76,7 +76,7 @@ TrailStep PathMemo::keep(const Landing& landing, const Hit& hit, Lineage lineage
   return step;
 }
 
-void PathMemo::keep(const PathRay& path, const Hit& hit, Lineage lineage) {
+void PathMemo::keep(const PathRay& path, const Hit& hit, const Lineage& lineage) {
   if (table_ == nullptr || lineage.is_recalled || path.role == PathRay::Role::kWalk) return;
   // Any other kind is what shading made of a hit that was then parked.
   if ((hit.is_primitive() || hit.kind == Hit::Kind::kNothing) && table_->covers(path.key.sample))
@@ -89,7 +89,7 @@ TrailStep PathMemo::write(const Landing& landing, TrailStep from) {
   if (surface.empty()) return {};
   ray_.clear();
   if (landing.scatter.next) RayRecord::write_path(ray_, *landing.scatter.next);
-  const size_t bytes = TrailStep::kHeadBytes + surface.size() + ray_.size();
+  const size_t bytes = TrailStep::bytes_for(surface, ray_);
   if (!make_room(bytes)) {
     is_writing_ = false;
     resting_waves_ = kWavesOfRest;

@@ -5,13 +5,6 @@
 
 namespace ferry {
 
-// What a PathMemo needs to know of a path ray, from its launch until it has been shaded in that
-// turn.
-struct Lineage {
-  TrailStep from;            // The step that it left, if this turn wrote that.
-  bool is_recalled = false;  // Its hit is known already.
-};
-
 // Keeps what one tracer's paths have met, and recalls what earlier frames have kept. A vertex is
 // kept as a step of a trail if it met no light and the table has room for those, or else as a hit.
 class PathMemo {
@@ -35,9 +28,9 @@ class PathMemo {
   // For the shader to fill in. It is null if no trails are being written.
   KeptSurfaces* surfaces_to_keep();
   // `hit` is the landing's before it was shaded. Returns the step that its next ray leaves, if any.
-  TrailStep keep(const Landing& landing, const Hit& hit, Lineage lineage);
+  TrailStep keep(const Landing& landing, const Hit& hit, const Lineage& lineage);
   // For a hit that another worker is to shade.
-  void keep(const PathRay& path, const Hit& hit, Lineage lineage);
+  void keep(const PathRay& path, const Hit& hit, const Lineage& lineage);
   // Gives the table the hits. Call it before their instances are forgotten.
   void end_wave();
   // The same for the trails, which are dropped if the turn has failed.

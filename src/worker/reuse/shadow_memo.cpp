@@ -10,11 +10,12 @@ bool is_on_trial(RayKey key) { return key.pixel.x % 32 == key.pixel.y % 32; }
 
 }  // namespace
 
-std::span<Cast> ShadowMemo::recall(std::span<const ShadowRay> rays, std::span<Cast> casts) {
+std::span<Cast> ShadowMemo::recall(std::span<const ShadowRay> rays,
+                                   std::span<const Lineage> lineages, std::span<Cast> casts) {
   if (table_ == nullptr) return casts;
   open_.clear();
   copies_.clear();
-  name(rays);
+  name(rays, lineages);
   const size_t named = names_.size();
   if (table_->is_shared_by(job_)) answer(rays, casts);
   if (names_.size() == named) return casts;
@@ -22,10 +23,11 @@ std::span<Cast> ShadowMemo::recall(std::span<const ShadowRay> rays, std::span<Ca
   return copies_;
 }
 
-void ShadowMemo::name(std::span<const ShadowRay> rays) {
+void ShadowMemo::name(std::span<const ShadowRay> rays, std::span<const Lineage> lineages) {
   const bool wants_all = answered_trials_ * kTrialsForAnAnswer > trials_;
   names_.clear();
   for (uint32_t i = 0; i < rays.size(); ++i) {
+    if (lineages[i].from) continue;
     if ((wants_all || is_on_trial(rays[i].key)) && table_->covers(rays[i].key.sample))
       names_.push_back({CastName::of(rays[i]), i});
   }
@@ -53,9 +55,13 @@ void ShadowMemo::answer(std::span<const ShadowRay> rays, std::span<Cast> casts) 
   names_.resize(unanswered);
 }
 
-void ShadowMemo::keep(std::span<Cast> casts) {
+void ShadowMemo::keep(std::span<const Lineage> lineages, std::span<Cast> casts) {
   if (table_ == nullptr) return;
   for (size_t i = 0; i < copies_.size(); ++i) casts[open_[i]] = copies_[i];
+  for (size_t i = 0; i < casts.size(); ++i) {
+    if (lineages[i].from && casts[i].cursor.site == kNoSite && casts[i].hit.cut_threads() == 0)
+      lineages[i].from.keep_shadow(lineages[i].fingerprint, casts[i].hit.kind);
+  }
   CastTable::Access table(*table_, job_);
   for (const auto& [name, i] : names_) {
     if (casts[i].cursor.site == kNoSite) table.keep(name, casts[i].hit, nullptr);

@@ -10,7 +10,8 @@ namespace ferry {
 // answered looks just like one that the caster has finished.
 //
 // Shadow rays stay the same only if their lights do not move. So at first it deals only with those
-// of a few pixels, and with the rest once enough of those have been answered.
+// of a few pixels, and with the rest once enough of those have been answered. A ray that leaves
+// a step of a trail is always kept, in that step, where the tracer looks for it.
 class ShadowMemo {
  public:
   // With no table, every ray is cast.
@@ -18,8 +19,9 @@ class ShadowMemo {
       : table_(table), job_(job), carried_(carried) {}
 
   // Returns the casts that are left to do. Call `keep` with the same `casts` once they are done.
-  std::span<Cast> recall(std::span<const ShadowRay> rays, std::span<Cast> casts);
-  void keep(std::span<Cast> casts);
+  std::span<Cast> recall(std::span<const ShadowRay> rays, std::span<const Lineage> lineages,
+                         std::span<Cast> casts);
+  void keep(std::span<const Lineage> lineages, std::span<Cast> casts);
 
   // How many casts it has answered since the last call.
   uint64_t take_answered() { return std::exchange(answered_, 0); }
@@ -31,7 +33,7 @@ class ShadowMemo {
     uint32_t cast = 0;
   };
 
-  void name(std::span<const ShadowRay> rays);
+  void name(std::span<const ShadowRay> rays, std::span<const Lineage> lineages);
   void answer(std::span<const ShadowRay> rays, std::span<Cast> casts);
 
   CastTable* const table_;

@@ -25,16 +25,17 @@ uint64_t terms_of_trails(const Frame& frame) {
 
 TrailStep::TrailStep(uint8_t* start, float distance, ByteView surface, ByteView ray)
     : start_(start) {
-  const Head head{0, distance, static_cast<uint16_t>(surface.size()),
-                  static_cast<uint16_t>(ray.size())};
-  std::memcpy(start, &head, sizeof head);
-  std::ranges::copy(ray, std::ranges::copy(surface, start + sizeof head).out);
+  new (start) Head{0, 0, distance, static_cast<uint16_t>(surface.size()),
+                   static_cast<uint16_t>(ray.size())};
+  std::memcpy(start + kHeadBytes, surface.data(), surface.size());
+  if (!ray.empty()) std::memcpy(start + kHeadBytes + surface.size(), ray.data(), ray.size());
 }
 
 void TrailStep::read_ray(std::optional<PathRay>& ray) const {
-  const Head own = head();
+  static const PathRay kBlank{};  // To copy it is quicker than to clear one.
+  const Head& own = head();
   if (own.ray_bytes == 0) return ray.reset();
-  RayRecord::read_path({surface() + own.surface_bytes, own.ray_bytes}, ray.emplace());
+  RayRecord::read_path({surface() + own.surface_bytes, own.ray_bytes}, ray.emplace(kBlank));
 }
 
 // It is aligned to its size, which is a power of two.

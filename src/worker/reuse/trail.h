@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <cstring>
 #include <optional>
 
@@ -18,7 +19,9 @@ uint64_t terms_of_trails(const Frame& frame);
 // It points into a TrailChunk, and is followed there by its surface and then its next ray.
 class TrailStep {
  public:
-  static constexpr size_t kHeadBytes = 12;
+  static size_t bytes_for(ByteView surface, ByteView ray) {
+    return divide_up(kHeadBytes + surface.size() + ray.size(), alignof(Head)) * alignof(Head);
+  }
 
   TrailStep() = default;
   explicit TrailStep(uint8_t* start) : start_(start) {}
@@ -40,28 +43,44 @@ class TrailStep {
   TrailStep next() const {
     return head().next > kNothing ? TrailStep(start_ + head().next) : TrailStep();
   }
-  void lead_out_of_the_scene() { set_next(kNothing); }
-  void lead_to(TrailStep later) { set_next(static_cast<uint32_t>(later.start_ - start_)); }
+  void lead_out_of_the_scene() const { head().next = kNothing; }
+  void lead_to(TrailStep later) const {
+    head().next = static_cast<uint32_t>(later.start_ - start_);
+  }
+
+  // A step also remembers what its latest shadow ray met, under that ray's fingerprint. Any thread
+  // may use these.
+  std::optional<Hit::Kind> recall_shadow(uint64_t fingerprint) const {
+    const uint64_t kind = head().shadow.load(std::memory_order_relaxed) ^ fingerprint;
+    if (kind > static_cast<uint64_t>(Hit::Kind::kBlocked)) return std::nullopt;
+    return static_cast<Hit::Kind>(kind);
+  }
+  void keep_shadow(uint64_t fingerprint, Hit::Kind met) const {
+    head().shadow.store(fingerprint ^ static_cast<uint64_t>(met), std::memory_order_relaxed);
+  }
 
  private:
   static constexpr uint32_t kNothing = 1;
 
   struct Head {
+    std::atomic<uint64_t> shadow;
     uint32_t next;
     float distance;
     uint16_t surface_bytes;
     uint16_t ray_bytes;
   };
-  static_assert(sizeof(Head) == kHeadBytes);
+  static constexpr size_t kHeadBytes = offsetof(Head, ray_bytes) + sizeof(Head::ray_bytes);
 
-  Head head() const {
-    Head copy;
-    std::memcpy(&copy, start_, sizeof copy);
-    return copy;
-  }
-  void set_next(uint32_t next) { std::memcpy(start_, &next, sizeof next); }
+  Head& head() const { return *reinterpret_cast<Head*>(start_); }
 
   uint8_t* start_ = nullptr;
+};
+
+// What the memos need to know of a ray, from its launch until its end in that turn.
+struct Lineage {
+  TrailStep from;            // The step that it left. For a path, only if this turn wrote that.
+  uint64_t fingerprint = 0;  // Of a shadow ray that has a step.
+  bool is_recalled = false;  // A path's hit is known already.
 };
 
 // Memory for whole trails, which one tracer fills. Others learn of a trail only once it has ended.

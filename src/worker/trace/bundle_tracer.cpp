@@ -37,7 +37,10 @@ struct BundleTracer::Sink {
   Cursor cursor() const {
     return own != nullptr ? tracer.caster_.start_in_instance(*own, part) : Cursor{};
   }
-  void launch(const ShadowRay& shadow) const { tracer.launch(attempt, shadow, cursor()); }
+  void launch(const ShadowRay& shadow) {
+    // A second is from the fog.
+    tracer.launch(attempt, shadow, cursor(), std::exchange(casting, {}));
+  }
   void launch(const PathRay& path) const {
     if (followed) return tracer.follow(attempt, path, followed);
     tracer.launch(attempt, path, cursor(), {written});
@@ -60,6 +63,7 @@ struct BundleTracer::Sink {
   // The step of a trail that the next ray leaves, if any.
   TrailStep written;
   TrailStep followed;
+  TrailStep casting = followed ? followed : written;
 };
 
 BundleTracer::BundleTracer(const LoadedJob& job, WorkerNumber self)
@@ -118,7 +122,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     // A damaged ray may have left its hit there.
     if (kept_ && dynamic_cast<const ImpossibleRay*>(&error) != nullptr) kept_->clear();
   }
-  output_.reused_shadows = shadow_memo_.take_answered();
+  output_.reused_shadows += shadow_memo_.take_answered();
   regions_.let_go();
   caster_.set_top(nullptr);
   caster_.carried().clear();
@@ -213,7 +217,7 @@ void BundleTracer::resume_unborn(Attempt attempt, RayKey key, std::optional<Scou
 }
 
 void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cursor,
-                          Lineage lineage) {
+                          const Lineage& lineage) {
   if (!WalkMemo::begins_a_walk(path)) return add_to_wave(attempt, path, cursor, lineage);
   const PathRay next = walk_memo_.begin(path);
   const uint32_t skipped = next.walk.step - path.walk.step;
@@ -223,7 +227,7 @@ void BundleTracer::launch(Attempt attempt, const PathRay& path, const Cursor& cu
 }
 
 void BundleTracer::add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor,
-                               Lineage lineage) {
+                               const Lineage& lineage) {
   if (must_wait(path)) return outbox_.forward(attempt, self_, path, Hit{}, Cursor{});
   ++output_.rays;
   paths_.add(attempt, path, InPlace([&] { return Cast::of_path(*frame_, path, {}, cursor); }),
@@ -239,7 +243,7 @@ void BundleTracer::follow(Attempt attempt, const PathRay& path, TrailStep from) 
   if (from.leaves_the_scene()) {
     land(attempt, path, {}, {.is_recalled = true});
   } else if (const TrailStep next = from.next(); next && path_memo_.reaches(path, next)) {
-    followers_.push_back({path, attempt, next});
+    followers_.emplace_back(InPlace([&] { return Follower{path, attempt, next}; }));
   } else {
     return launch(attempt, path);
   }
@@ -247,9 +251,16 @@ void BundleTracer::follow(Attempt attempt, const PathRay& path, TrailStep from) 
   ++output_.reused_paths;
 }
 
-void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor) {
+void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor,
+                          TrailStep from) {
   ++output_.rays;
-  shadows_.add(attempt, shadow, InPlace([&] { return Cast::of_shadow(*frame_, shadow, cursor); }));
+  const uint64_t fingerprint = from ? RayRecord::fingerprint(shadow) : 0;
+  if (const auto met = from ? from.recall_shadow(fingerprint) : std::nullopt) {
+    ++output_.reused_shadows;
+    return advance(*frame_, shadow, {.kind = *met}, Sink{*this, attempt});
+  }
+  shadows_.add(attempt, shadow, InPlace([&] { return Cast::of_shadow(*frame_, shadow, cursor); }),
+               {from, fingerprint});
 }
 
 // Casts and shades until fewer than `least` paths, and fewer than `least` shadow rays, are left.
@@ -293,8 +304,9 @@ void BundleTracer::recall_paths() {
 }
 
 void BundleTracer::cast_wave() {
-  caster_.cast(shadow_memo_.recall(shadows_.records, shadows_.casts), paths_.casts);
-  shadow_memo_.keep(shadows_.casts);
+  caster_.cast(shadow_memo_.recall(shadows_.records, shadows_.lineages, shadows_.casts),
+               paths_.casts);
+  shadow_memo_.keep(shadows_.lineages, shadows_.casts);
 }
 
 // Reads the regions that rays wait for, the most wanted first. While regions are being evicted, a
@@ -403,7 +415,8 @@ void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& recor
   carried.remove_errands_of(cast.cursor);
 }
 
-void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit, Lineage lineage) {
+void BundleTracer::land(Attempt attempt, const PathRay& path, const Hit& hit,
+                        const Lineage& lineage) {
   const InPlace cast([&] { return Cast::of_path(path.ray, hit); });
   if (can_shade(hit)) return landed_.add(attempt, path, cast, lineage);
   if (route_to(hit.site) == self_)

@@ -55,11 +55,12 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   void resume(Attempt attempt, const Record& record, const Cast& cast, Wave<Record>& wave);
   void resume_unborn(Attempt attempt, RayKey key, std::optional<Scouted>& last);
   void launch(Attempt attempt, const PathRay& path, const Cursor& cursor = {},
-              Lineage lineage = {});
-  void add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor, Lineage lineage);
+              const Lineage& lineage = {});
+  void add_to_wave(Attempt attempt, const PathRay& path, const Cursor& cursor,
+                   const Lineage& lineage);
   bool must_wait(const PathRay& path) const;
   void follow(Attempt attempt, const PathRay& path, TrailStep from);
-  void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor);
+  void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor, TrailStep from);
   void run_waves_of(size_t least);
   void recall_paths();
   void cast_wave();
@@ -72,7 +73,7 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   void count_needs(const Cursor& cursor);
   template <typename Record>
   void forward(Attempt attempt, WorkerNumber to, const Record& record, const Cast& cast);
-  void land(Attempt attempt, const PathRay& path, const Hit& hit, Lineage lineage = {});
+  void land(Attempt attempt, const PathRay& path, const Hit& hit, const Lineage& lineage = {});
   bool can_shade(const Hit& hit);
   void add_landing(const Wave<PathRay>& wave, size_t i);
   void land_guest(Attempt attempt, const PathRay& path, const Hit& hit);

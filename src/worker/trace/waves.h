@@ -4,7 +4,7 @@
 #include <map>
 
 #include "render/cast/ray_caster.h"
-#include "worker/reuse/path_memo.h"
+#include "worker/reuse/trail.h"
 #include "worker/trace/trace_outbox.h"
 
 namespace ferry {
@@ -25,17 +25,17 @@ struct Wave {
   std::vector<Record> records;
   std::vector<TraceOutbox::Attempt> attempts;
   std::vector<Cast> casts;
-  std::vector<Lineage> lineages;  // Only of paths.
+  std::vector<Lineage> lineages;
 
   size_t size() const { return casts.size(); }
   size_t memory() const { return allocated_bytes(records, attempts, casts, lineages); }
   // `cast` is a Cast, or an InPlace that makes one.
   void add(TraceOutbox::Attempt attempt, const Record& record, const auto& cast,
-           Lineage lineage = {}) {
+           const Lineage& lineage = {}) {
     records.push_back(record);
     attempts.push_back(attempt);
     casts.emplace_back(cast);
-    if constexpr (std::is_same_v<Record, PathRay>) lineages.push_back(lineage);
+    lineages.push_back(lineage);
   }
   void add(const Wave& other) {
     for (size_t i = 0; i < other.size(); ++i)

@@ -69,6 +69,12 @@ TEST_F(TrailTest, NewLightsNeedNoGeometryButForShadows) {
   EXPECT_EQ(render_unshaded(), 0);
 }
 
+TEST_F(TrailTest, TheFirstChangeOfBrightnessCastsFewShadowsAgain) {
+  render(std::string(kSun));
+  EXPECT_LT(render(fmt::format(R"({}, "exposure": 1)", kSun)), 0.03);
+  EXPECT_GT(render(fmt::format(R"({}, "angle": 9)", kSun)), 0.1);
+}
+
 TEST_F(TrailTest, FogIsLitAlongATrail) {
   const std::string fog = R"("fog": {"density": 0.05}, )";
   render_unshaded(fog);
