@@ -26,6 +26,7 @@ PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTab
       strands_(mesh.strands, transform, material_, place) {
   check(place);
   spans_ = MeshSpans(mesh);
+  majorants_ = mesh.voxels.majorants(material().fingerprint.low);
 }
 
 void PlacedMesh::check(const std::string& place) const {
@@ -106,7 +107,7 @@ std::array<Vec3d, 3> PlacedMesh::corners(size_t index) const {
 }
 
 LooseBrick PlacedMesh::brick(size_t index) const {
-  LooseBrick result{mesh_.voxels.bricks[index], mesh_.voxels.look, kUnnumbered, material_.number};
+  LooseBrick result{mesh_.voxels.bricks[index], mesh_.voxels.look, majorants_[index], kUnnumbered, material_.number};
   result.mesh = hash_of(hash_of_shape(result), material().fingerprint.low);
   return result;
 }

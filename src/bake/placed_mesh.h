@@ -64,6 +64,7 @@ class PlacedMesh {
 
   const Mesh& mesh_;
   MeshSpans spans_;
+  std::vector<Majorant> majorants_;
   const Transform& transform_;
   MaterialTable::Entry material_;
   bool mirrors_;

@@ -1,8 +1,10 @@
 #include "bake/voxels.h"
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "base/math/elementary.h"
 
 namespace ferry {
@@ -89,6 +91,31 @@ void Voxels::add(Vec3f lower, std::span<const Rgb> field, float size) {
   const auto is_gray = [](Rgb c) { return c.r == c.g && c.g == c.b; };
   if (bricks.size() > before && !std::ranges::all_of(field, is_gray))
     bricks.back().tints = tints_of(field);
+}
+
+bool Voxels::are_ample_before(Vec3f lower) const {
+  constexpr size_t kAmpleBricks = 64;
+  const auto corner = [](Vec3f of) { return BrickExtent{of, kBrickCells}.macrocell_corner(); };
+  return bricks.size() >= kAmpleBricks && corner(lower) != corner(bricks.back().extent.lower);
+}
+
+std::vector<Majorant> Voxels::majorants(uint64_t seed) const {
+  if (bricks.empty()) return {};
+  const auto macrocell_of = [](const Brick& brick) {
+    const auto [x, y, z] = brick.extent.macrocell_corner();
+    return hash_of(bits_of(x), bits_of(y), bits_of(z), bits_of(brick.extent.size));
+  };
+  seed = hash_bytes(bytes_of(std::span(&look, 1)), seed);
+  std::unordered_map<uint64_t, Majorant> shared;
+  for (const Brick& brick : bricks) {
+    Majorant& majorant = shared[macrocell_of(brick)];
+    majorant.most = max(majorant.most, brick.extent.most);
+    majorant.key += static_cast<uint32_t>(hash_bytes(bytes_of(std::span(&brick, 1)), seed));
+  }
+  std::vector<Majorant> each;
+  each.reserve(bricks.size());
+  for (const Brick& brick : bricks) each.push_back(shared[macrocell_of(brick)]);
+  return each;
 }
 
 void GlowMeter::add(const Brick& brick) {

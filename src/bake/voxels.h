@@ -17,17 +17,28 @@ struct Brick {
   BrickTints tints;
 };
 
+// What the bricks of one macrocell have in common, wherever the cuts between them fall.
+struct Majorant {
+  float most = 0;
+  uint32_t key = 0;  // For random numbers.
+};
+
 // Some of the bricks of a volume. They go, untransformed, into a prototype that has nothing else,
 // and its instances place the voxels in the world. The bricks may be divided among meshes, and
-// among prototypes, in any way. Bricks that overlap add up.
+// among prototypes, in any way. Those of different meshes may overlap, and then add up. Only those
+// of one mesh share a macrocell, so the division decides the noise, and must be the same at every
+// reading.
 struct Voxels {
-  static constexpr size_t kAmpleBricks = 512;  // For one mesh.
-
   // Each adds a brick, unless it is empty, and takes what is below zero for zero. The field has
   // BrickValues::kCount points, or else just one, and then the brick may be of any size. They throw
   // BadInput for a value or a place that is out of range.
   void add(Vec3f lower, std::span<const float> field, float size = kBrickCells);
   void add(Vec3f lower, std::span<const Rgb> field, float size = kBrickCells);
+
+  // Whether they are enough for one mesh, and the next brick would share no macrocell with the last.
+  bool are_ample_before(Vec3f lower) const;
+  // One for each brick. The keys depend on `seed`, and on all that is in the macrocell.
+  std::vector<Majorant> majorants(uint64_t seed) const;
 
   VolumeLook look;
   std::vector<Brick> bricks;

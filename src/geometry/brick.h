@@ -50,6 +50,10 @@ using BrickValues = SampleCube<kBrickCells>;
 using TintChannel = SampleCube<kBrickCells / 2>;
 using BrickTints = std::array<TintChannel, 3>;
 
+// Neighbouring bricks of one size share a *macrocell*, a cube of so many each way. It has one
+// majorant, so a ray in a thin volume need not look at each brick that it crosses.
+inline constexpr int kMacrocellSide = 8;
+
 // Where a brick is, and the range of its values. If that is one value it has no BrickValues, and
 // may be of any size. Otherwise its size is kBrickCells.
 struct BrickExtent {
@@ -59,6 +63,14 @@ struct BrickExtent {
   bool is_uniform() const { return least == most; }
   // It needs no padding: a ray's stretch in it is worked out from these very planes.
   Box box() const { return {lower, lower + Vec3f{size, size, size}}; }
+  // Along one axis, from the lower corner of its macrocell.
+  int place_in_macrocell(int axis) const {
+    return static_cast<int>(std::floor(lower[axis] / size)) & (kMacrocellSide - 1);
+  }
+  Vec3f macrocell_corner() const {
+    const auto along = [&](int axis) { return lower[axis] - size * place_in_macrocell(axis); };
+    return {along(0), along(1), along(2)};
+  }
   bool is_sound() const {
     return is_finite(lower) && max_component(abs(lower)) <= kFarthest && size >= 1 &&
            size <= kFarthest && least >= 0 && least <= most && most <= kMostValue;

@@ -27,6 +27,7 @@ void for_each_section(auto& region, auto visit) {
   CurveView::for_each_section(region.curves, visit);
   MotionArrays<ViewedArray>::for_each_section(region.motion, visit);
   visit(region.brick_nodes);
+  visit(region.macrocells);
   visit(region.bricks);
   visit(region.volume_looks);
   visit(region.brick_values);
@@ -57,11 +58,20 @@ void check_bindings(const Region& region, const SectionReader& reader) {
 void check_bricks(const Region& region, const SectionReader& reader) {
   const auto is_sound = [&](const RegionBrick& brick) {
     return brick.is_sound() && brick.surface < region.surfaces.size() &&
-           brick.look < region.volume_looks.size() &&
+           brick.macrocell < region.macrocells.size() &&
            (brick.values == RegionBrick::kNone || brick.values < region.brick_values.size()) &&
            (brick.tints == RegionBrick::kNone || brick.tints < region.brick_tints.size());
   };
-  reader.require(is_sound_bvh(region.brick_nodes, region.bricks.size()) &&
+  const auto is_sound_macrocell = [&](const RegionMacrocell& cell) {
+    for (int x = 0; x < kMacrocellSide; ++x) {
+      if (size_t{cell.first_brick[x]} + std::popcount(cell.has_brick[x]) > region.bricks.size()) return false;
+    }
+    return is_finite(cell.lower) && BrickExtent{{}, cell.brick_size, cell.least, cell.most}.is_sound() &&
+           max(std::ranges::max(cell.last_layer[0]), std::ranges::max(cell.last_layer[1])) < kMacrocellSide &&
+           cell.surface < region.surfaces.size() && cell.look < region.volume_looks.size();
+  };
+  reader.require(is_sound_bvh(region.brick_nodes, region.macrocells.size()) &&
+                     std::ranges::all_of(region.macrocells, is_sound_macrocell) &&
                      std::ranges::all_of(region.bricks, is_sound) &&
                      std::ranges::all_of(region.volume_looks, &VolumeLook::is_sound),
                  "a volume makes no sense");

@@ -34,9 +34,28 @@ struct RegionBrick : BrickExtent {
 
   uint32_t surface;
   uint32_t index;
-  uint32_t look;
+  uint32_t macrocell;
   uint32_t values = kNone;
   uint32_t tints = kNone;
+};
+
+// Those bricks of a macrocell that the region has.
+struct RegionMacrocell {
+  // These four are the same in every region.
+  Vec3f lower;
+  float brick_size;
+  float most;
+  uint32_t key;
+
+  float least;  // Of their values, or zero if any has tints.
+  uint32_t surface;
+  uint32_t look;
+  uint32_t unused = 0;
+  // [the side that a ray comes from][axis]: how many layers it crosses before the last with a brick.
+  std::array<std::array<uint8_t, 4>, 2> last_layer;
+  // For each x, the first of its bricks, and a bit for each at 8 y + z.
+  std::array<uint32_t, kMacrocellSide> first_brick;
+  std::array<uint64_t, kMacrocellSide> has_brick;
 };
 
 // A mesh that has primitives in the region.
@@ -86,7 +105,8 @@ struct RegionArrays {
   MotionArrays<Array> motion;
 
   Array<BvhNode> brick_nodes;
-  Array<RegionBrick> bricks;  // In the order of the leaves.
+  Array<RegionMacrocell> macrocells;  // Each is a leaf.
+  Array<RegionBrick> bricks;
   Array<VolumeLook> volume_looks;
   Array<BrickValues> brick_values;
   Array<BrickTints> brick_tints;

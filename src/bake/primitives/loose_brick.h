@@ -18,11 +18,12 @@ struct LooseBrick {
 
   Brick brick;
   VolumeLook look;
+  Majorant majorant;
   uint32_t index;
   uint32_t material;
   uint64_t mesh;
 };
-static_assert(sizeof(LooseBrick) == sizeof(Brick) + sizeof(VolumeLook) + 16);
+static_assert(sizeof(LooseBrick) == sizeof(Brick) + sizeof(VolumeLook) + 24);
 
 inline ByteView used_bytes_of(const LooseBrick& loose) { return bytes_of(std::span(&loose, 1)); }
 inline uint64_t hash_of_shape(const LooseBrick& loose) {
@@ -40,6 +41,8 @@ inline bool is_collapsed(const LooseBrick&) { return false; }
 inline Box box_of(const LooseBrick& loose) { return loose.brick.extent.box(); }
 
 void store(std::span<const LooseBrick* const> bricks, RegionDraft& draft);
+// Its items are the macrocells.
+Bvh tree_of(std::type_identity<LooseBrick>, std::span<const Box> boxes, BvhOptions options, RegionDraft& draft);
 void arrange(std::type_identity<LooseBrick>, Bvh tree, RegionDraft& draft);
 
 void write_chunk(std::span<const LooseBrick> bricks, Numbering<uint64_t>& materials,

@@ -72,12 +72,12 @@ class BrickWriter {
   static AssetKey key_of(const std::string& name) { return hash_text("medium " + name) | 1; }
 
   void add(Vec3f lower, std::span<const float> field) {
+    if (mesh_.voxels.are_ample_before(lower)) flush();
     try {
       mesh_.voxels.add(lower, field);
     } catch (const BadInput& error) {
       throw BadInput("{}: {}", place_, error.what());
     }
-    if (mesh_.voxels.bricks.size() == Voxels::kAmpleBricks) flush();
   }
   void flush() {
     context_.sink.add_mesh(mesh_, {}, key_of(mesh_.material->name), place_);
@@ -118,24 +118,35 @@ class DensityGrid {
 
   void pour(BrickWriter& writer) const {
     constexpr int kSide = BrickValues::kSide;
+    constexpr int kMacrocell = kMacrocellSide * kBrickCells;
     const Transform to_cube = to_unit_cube();
-    const auto vector = [](auto... parts) { return Vec3d{static_cast<double>(parts)...}; };
     std::array<float, BrickValues::kCount> field;
-    for (int x = 0; x < cells_[0]; x += kBrickCells) {
-      for (int y = 0; y < cells_[1]; y += kBrickCells) {
-        for (int z = 0; z < cells_[2]; z += kBrickCells) {
-          for (int i = 0; i < BrickValues::kCount; ++i) {
-            field[i] = at(to_cube.point(
-                vector(x + i / (kSide * kSide), y + i / kSide % kSide, z + i % kSide)));
-          }
-          writer.add(to_float(vector(x, y, z)), field);
+    for_each_cube({}, std::ranges::max(cells_), kMacrocell, [&](Place macrocell) {
+      for_each_cube(macrocell, kMacrocell, kBrickCells, [&](Place brick) {
+        const auto vector = [](auto... parts) { return Vec3d{static_cast<double>(parts)...}; };
+        const auto [x, y, z] = brick;
+        for (int i = 0; i < BrickValues::kCount; ++i) {
+          field[i] = at(to_cube.point(vector(x + i / (kSide * kSide), y + i / kSide % kSide, z + i % kSide)));
         }
-      }
-    }
+        writer.add(to_float(vector(x, y, z)), field);
+      });
+    });
     writer.flush();
   }
 
  private:
+  using Place = std::array<int64_t, 3>;
+
+  // The cubes of one side that are in the grid, and in a larger cube.
+  void for_each_cube(Place from, int64_t larger, int side, const auto& visit) const {
+    const auto end = [&](int axis) { return min(from[axis] + larger, cells_[axis]); };
+    for (int64_t x = from[0]; x < end(0); x += side) {
+      for (int64_t y = from[1]; y < end(1); y += side) {
+        for (int64_t z = from[2]; z < end(2); z += side) visit(Place{x, y, z});
+      }
+    }
+  }
+
   float at(Vec3d in_cube) const {
     double sum = 0;
     for (int corner = 0; corner < 8; ++corner) {

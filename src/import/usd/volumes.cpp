@@ -26,6 +26,11 @@ std::vector<vdb::GridName> grids_of(const Json& list) {
   return grids;
 }
 
+Vec3f lower_of(const vdb::Cube& cube) {
+  const auto [x, y, z] = cube.lower;
+  return {static_cast<float>(x), static_cast<float>(y), static_cast<float>(z)};
+}
+
 class VolumeField {
  public:
   VolumeField(const Json& fields, uint64_t memory)
@@ -44,12 +49,12 @@ class VolumeField {
     vdb::GridReader reader(grids_, seconds != 0 ? velocity_ : std::nullopt, seconds, memory_);
     Voxels voxels;
     while (const std::optional<vdb::Cube> cube = reader.next()) {
+      if (voxels.are_ample_before(lower_of(*cube))) take(std::exchange(voxels, {}));
       try {
         add(*cube, reader, voxels);
       } catch (const BadInput& error) {
         throw BadInput("{}: {}", grids_[0].path, error.what());
       }
-      if (voxels.bricks.size() == Voxels::kAmpleBricks) take(std::exchange(voxels, {}));
     }
     take(std::move(voxels));
     return reader.to_world();
@@ -57,8 +62,7 @@ class VolumeField {
 
  private:
   void add(const vdb::Cube& cube, const vdb::GridReader& reader, Voxels& voxels) const {
-    const auto [x, y, z] = cube.lower;
-    const Vec3f lower{static_cast<float>(x), static_cast<float>(y), static_cast<float>(z)};
+    const Vec3f lower = lower_of(cube);
     const auto size = static_cast<float>(cube.size);
     const std::span<const float> floats = reader.floats();
     if (!program_ && reader.header().channels[0] == 1)

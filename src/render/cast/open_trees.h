@@ -120,6 +120,8 @@ inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
     records[1] = Records::of(region->instances.data(), Step::kInstance);
   } else if (tree == RegionTrees::kCutInstances) {
     records[1] = Records::of(region->cut_instances.data(), Step::kInstance);
+  } else if (tree == Primitives::kNumber<Bricks>) {
+    records[1] = Records::of(region->macrocells.data(), Step::kOtherLeaf);
   } else {
     records[1] = Records::without_memory(Step::kOtherLeaf);
   }

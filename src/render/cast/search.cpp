@@ -154,13 +154,13 @@ void Search::search_other_leaf() {
 }
 
 void Search::dim_by_bricks(const Region& region, BvhLink leaf, const LeafRay& leaf_ray) {
-  const auto counts = [&](const RegionBrick& brick) {
+  const auto counts = [&](const RegionMacrocell& bricks) {
     return cast_->filter == nullptr ||
            !cast_->filter->ignores(
-               region.object_of(region.surfaces[brick.surface], space_->instance.pose.object));
+               region.object_of(region.surfaces[bricks.surface], space_->instance.pose.object));
   };
   uint32_t& cut = cast_->hit.cut_threads();
-  Bricks::dim_by_leaf(region, leaf.index(), leaf.count(), leaf_ray, counts, cut);
+  Bricks::dim_by_leaf(region, leaf.index(), leaf_ray, counts, cut);
   if (cut == kAllThreads) block();
 }
 

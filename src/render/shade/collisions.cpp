@@ -22,7 +22,7 @@ Collisions::Collisions(const Frame& frame, const Packet& packet,
     const bool is_placed = hit.pose != nullptr;
     objects[lane] =
         region.object_of(region.surfaces[brick.surface], is_placed ? hit.pose->object : 0);
-    looks[lane] = Bricks::look(region, brick, frame.materials);
+    looks[lane] = Bricks::look(region, region.macrocells[brick.macrocell], frame.materials);
     Ray ray = packet.paths[lane]->ray;
     if (is_placed && (looks[lane].glow_rate > 0 || brick.tints != RegionBrick::kNone))
       ray = hit.pose->in_object_space(ray, hit.excess);

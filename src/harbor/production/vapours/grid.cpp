@@ -59,8 +59,8 @@ class Grid {
   // The cubes of this side that a puff may reach, with neighbours together.
   void for_each_cube(float side,
                      const std::function<void(const Cube&, std::span<const Puff>)>& visit) const {
-    Cube all = {bounds_.lower, side};
-    while (all.side < max_component(bounds_.extent())) all.side *= 2;
+    Cube all = {BrickExtent{bounds_.lower, kBrickCells}.macrocell_corner(), side};
+    while (all.side < max_component(bounds_.upper - all.lower)) all.side *= 2;
     descend(all, vapour_.puffs, side, visit);
   }
 
@@ -78,7 +78,7 @@ class Grid {
     std::vector<Mesh> meshes;
     const auto material = std::make_shared<const Material>(Material{.name = vapour_.name});
     descend(block, vapour_.puffs, kBrickCells, [&](const Cube& brick, std::span<const Puff> puffs) {
-      if (meshes.empty() || meshes.back().voxels.bricks.size() == Voxels::kAmpleBricks)
+      if (meshes.empty() || meshes.back().voxels.are_ample_before(brick.lower))
         meshes.push_back({.material = material, .object = vapour_.name, .voxels = {vapour_.look}});
       add_brick(meshes.back().voxels, brick.lower, puffs);
     });
