@@ -107,7 +107,8 @@ std::array<Vec3d, 3> PlacedMesh::corners(size_t index) const {
 }
 
 LooseBrick PlacedMesh::brick(size_t index) const {
-  LooseBrick result{mesh_.voxels.bricks[index], mesh_.voxels.look, majorants_[index], kUnnumbered, material_.number};
+  LooseBrick result{mesh_.voxels.bricks[index], mesh_.voxels.look, majorants_[index], kUnnumbered,
+                    material_.number};
   result.mesh = hash_of(hash_of_shape(result), material().fingerprint.low);
   return result;
 }

@@ -35,7 +35,8 @@ struct Voxels {
   void add(Vec3f lower, std::span<const float> field, float size = kBrickCells);
   void add(Vec3f lower, std::span<const Rgb> field, float size = kBrickCells);
 
-  // Whether they are enough for one mesh, and the next brick would share no macrocell with the last.
+  // Whether they are enough for one mesh, and the next brick would share no macrocell with the
+  // last.
   bool are_ample_before(Vec3f lower) const;
   // One for each brick. The keys depend on `seed`, and on all that is in the macrocell.
   std::vector<Majorant> majorants(uint64_t seed) const;

@@ -21,24 +21,39 @@ struct SampleCube {
 
   static constexpr int place_of(int x, int y, int z) { return (x * kSide + y) * kSide + z; }
 
+  // The eight samples about a point.
+  struct Cell {
+    void fetch() const {
+      for (const int x : {0, 1}) {
+        prefetch(first + place_of(x, 0, 0));
+        prefetch(first + place_of(x, 1, 1));
+      }
+    }
+    float value() const {
+      const auto pair = [&](int x, int y) {
+        int both;
+        std::memcpy(&both, first + place_of(x, y, 0), sizeof(both));
+        return both;
+      };
+      const __m128i pairs = _mm_setr_epi32(pair(0, 0), pair(0, 1), pair(1, 0), pair(1, 1));
+      const Float4 low = _mm_cvtepi32_ps(_mm_and_si128(pairs, _mm_set1_epi32(0xffff)));
+      const Float4 four = low + (_mm_cvtepi32_ps(_mm_srli_epi32(pairs, 16)) - low) * weight[2];
+      const Float4 two = four + (_mm_movehl_ps(four, four) - four) * weight[0];
+      return (two[0] + (two[1] - two[0]) * weight[1]) * (1 / kOne);
+    }
+
+    const uint16_t* first;
+    Float4 weight;
+  };
   // The point is in cells. One outside the cube, or that is no number, is brought into it.
-  float at(Float4 point) const {
+  Cell cell_at(Float4 point) const {
     point = _mm_min_ps(_mm_max_ps(point, _mm_setzero_ps()), _mm_set1_ps(kCells));
     const __m128i cell = _mm_min_epi32(_mm_cvttps_epi32(point), _mm_set1_epi32(kCells - 1));
-    const Float4 weight = point - _mm_cvtepi32_ps(cell);
-    const uint16_t* const first = &samples[place_of(
-        _mm_cvtsi128_si32(cell), _mm_extract_epi32(cell, 1), _mm_extract_epi32(cell, 2))];
-    const auto pair = [&](int x, int y) {
-      int both;
-      std::memcpy(&both, first + place_of(x, y, 0), sizeof(both));
-      return both;
-    };
-    const __m128i pairs = _mm_setr_epi32(pair(0, 0), pair(0, 1), pair(1, 0), pair(1, 1));
-    const Float4 low = _mm_cvtepi32_ps(_mm_and_si128(pairs, _mm_set1_epi32(0xffff)));
-    const Float4 four = low + (_mm_cvtepi32_ps(_mm_srli_epi32(pairs, 16)) - low) * weight[2];
-    const Float4 two = four + (_mm_movehl_ps(four, four) - four) * weight[0];
-    return (two[0] + (two[1] - two[0]) * weight[1]) * (1 / kOne);
+    return {&samples[place_of(_mm_cvtsi128_si32(cell), _mm_extract_epi32(cell, 1),
+                              _mm_extract_epi32(cell, 2))],
+            point - _mm_cvtepi32_ps(cell)};
   }
+  float at(Float4 point) const { return cell_at(point).value(); }
 
   std::array<uint16_t, (kCount + 3) / 4 * 4> samples;
 };

@@ -64,10 +64,13 @@ void check_bricks(const Region& region, const SectionReader& reader) {
   };
   const auto is_sound_macrocell = [&](const RegionMacrocell& cell) {
     for (int x = 0; x < kMacrocellSide; ++x) {
-      if (size_t{cell.first_brick[x]} + std::popcount(cell.has_brick[x]) > region.bricks.size()) return false;
+      if (size_t{cell.first_brick[x]} + std::popcount(cell.has_brick[x]) > region.bricks.size())
+        return false;
     }
-    return is_finite(cell.lower) && BrickExtent{{}, cell.brick_size, cell.least, cell.most}.is_sound() &&
-           max(std::ranges::max(cell.last_layer[0]), std::ranges::max(cell.last_layer[1])) < kMacrocellSide &&
+    return is_finite(cell.lower) &&
+           BrickExtent{{}, cell.brick_size, cell.least, cell.most}.is_sound() &&
+           max(std::ranges::max(cell.last_layer[0]), std::ranges::max(cell.last_layer[1])) <
+               kMacrocellSide &&
            cell.surface < region.surfaces.size() && cell.look < region.volume_looks.size();
   };
   reader.require(is_sound_bvh(region.brick_nodes, region.macrocells.size()) &&

@@ -51,7 +51,8 @@ struct RegionMacrocell {
   uint32_t surface;
   uint32_t look;
   uint32_t unused = 0;
-  // [the side that a ray comes from][axis]: how many layers it crosses before the last with a brick.
+  // [the side that a ray comes from][axis]: how many layers it crosses before the last with a
+  // brick.
   std::array<std::array<uint8_t, 4>, 2> last_layer;
   // For each x, the first of its bricks, and a bit for each at 8 y + z.
   std::array<uint32_t, kMacrocellSide> first_brick;

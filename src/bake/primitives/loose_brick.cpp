@@ -32,7 +32,8 @@ void follow(std::span<RegionBrick> bricks, uint32_t RegionBrick::*number, std::v
 }
 
 uint64_t bit_of(const BrickExtent& brick) {
-  return uint64_t{1} << (brick.place_in_macrocell(1) * kMacrocellSide + brick.place_in_macrocell(2));
+  return uint64_t{1} << (brick.place_in_macrocell(1) * kMacrocellSide +
+                         brick.place_in_macrocell(2));
 }
 
 void add_to(RegionMacrocell& cell, const RegionBrick& brick) {
@@ -59,7 +60,13 @@ void store(std::span<const LooseBrick* const> bricks, RegionDraft& draft) {
     const Brick& brick = loose->brick;
     const auto [surface, index] = draft.name(loose->mesh, loose->index, loose->material);
     const auto [most, key] = loose->majorant;
-    const RegionMacrocell cell = {brick.extent.macrocell_corner(), brick.extent.size, most, key, most, surface, looks(loose->look)};
+    const RegionMacrocell cell = {brick.extent.macrocell_corner(),
+                                  brick.extent.size,
+                                  most,
+                                  key,
+                                  most,
+                                  surface,
+                                  looks(loose->look)};
     RegionBrick stored{brick.extent, surface, index, empty_cells(cell)};
     if (!brick.extent.is_uniform()) stored.values = append(region.brick_values, brick.values);
     if (brick.has_tints()) stored.tints = append(region.brick_tints, brick.tints);
@@ -70,7 +77,8 @@ void store(std::span<const LooseBrick* const> bricks, RegionDraft& draft) {
   for (const RegionBrick& brick : region.bricks) add_to(region.macrocells[brick.macrocell], brick);
 }
 
-Bvh tree_of(std::type_identity<LooseBrick>, std::span<const Box> boxes, BvhOptions options, RegionDraft& draft) {
+Bvh tree_of(std::type_identity<LooseBrick>, std::span<const Box> boxes, BvhOptions options,
+            RegionDraft& draft) {
   std::vector<Box> cells(draft.contents.macrocells.size());
   for (size_t brick = 0; brick < boxes.size(); ++brick)
     cells[draft.contents.bricks[brick].macrocell].add(boxes[brick]);
@@ -88,7 +96,7 @@ void arrange(std::type_identity<LooseBrick>, Bvh tree, RegionDraft& draft) {
   std::ranges::sort(region.bricks, {}, [](const RegionBrick& brick) {
     return std::tuple(brick.macrocell, brick.place_in_macrocell(0), bit_of(brick));
   });
-  for (uint32_t first = 0; RegionMacrocell& cell : region.macrocells) {
+  for (uint32_t first = 0; RegionMacrocell & cell : region.macrocells) {
     for (int x = 0; x < kMacrocellSide; ++x) {
       cell.first_brick[x] = first;
       first += std::popcount(cell.has_brick[x]);
@@ -104,7 +112,8 @@ void write_chunk(std::span<const LooseBrick> bricks, Numbering<uint64_t>& materi
   std::vector<BrickValues> values;
   std::vector<BrickTints> tints;
   for (const auto& [brick, look, majorant, index, material, mesh] : bricks) {
-    records.push_back({brick.extent, look, majorant, brick.has_tints() ? 1U : 0U, materials(material), mesh});
+    records.push_back(
+        {brick.extent, look, majorant, brick.has_tints() ? 1U : 0U, materials(material), mesh});
     if (!brick.extent.is_uniform()) values.push_back(brick.values);
     if (brick.has_tints()) tints.push_back(brick.tints);
   }
@@ -125,9 +134,12 @@ void read_chunk(SectionReader& reader, std::vector<LooseBrick>& bricks) {
   };
   bricks.reserve(records.size());
   for (const auto& [extent, look, majorant, has_tints, material, mesh] : records) {
-    reader.require(extent.is_sound() && look.is_sound() && majorant.most >= extent.most && majorant.most <= BrickExtent::kMostValue, "a brick is wild");
+    reader.require(extent.is_sound() && look.is_sound() && majorant.most >= extent.most &&
+                       majorant.most <= BrickExtent::kMostValue,
+                   "a brick is wild");
     Brick& brick =
-        bricks.emplace_back(LooseBrick{{extent}, look, majorant, kUnnumbered, material, mesh}).brick;
+        bricks.emplace_back(LooseBrick{{extent}, look, majorant, kUnnumbered, material, mesh})
+            .brick;
     if (!extent.is_uniform()) take(values, brick.values);
     if (has_tints != 0) take(tints, brick.tints);
   }

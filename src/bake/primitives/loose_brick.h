@@ -42,7 +42,8 @@ inline Box box_of(const LooseBrick& loose) { return loose.brick.extent.box(); }
 
 void store(std::span<const LooseBrick* const> bricks, RegionDraft& draft);
 // Its items are the macrocells.
-Bvh tree_of(std::type_identity<LooseBrick>, std::span<const Box> boxes, BvhOptions options, RegionDraft& draft);
+Bvh tree_of(std::type_identity<LooseBrick>, std::span<const Box> boxes, BvhOptions options,
+            RegionDraft& draft);
 void arrange(std::type_identity<LooseBrick>, Bvh tree, RegionDraft& draft);
 
 void write_chunk(std::span<const LooseBrick> bricks, Numbering<uint64_t>& materials,

@@ -126,7 +126,8 @@ class DensityGrid {
         const auto vector = [](auto... parts) { return Vec3d{static_cast<double>(parts)...}; };
         const auto [x, y, z] = brick;
         for (int i = 0; i < BrickValues::kCount; ++i) {
-          field[i] = at(to_cube.point(vector(x + i / (kSide * kSide), y + i / kSide % kSide, z + i % kSide)));
+          field[i] = at(
+              to_cube.point(vector(x + i / (kSide * kSide), y + i / kSide % kSide, z + i % kSide)));
         }
         writer.add(to_float(vector(x, y, z)), field);
       });

@@ -210,13 +210,14 @@ Mesh tuft(CurveForm form, uint32_t keys, const Material& material) {
   return {.material = std::make_shared<Material>(material), .strands = std::move(strands)};
 }
 
-// One brick of thin, coloured smoke about the stones.
+// Two bricks of thin, coloured smoke about the stones.
 Mesh haze(const VolumeLook& look) {
   Random random(3);
   std::vector<Rgb> field(BrickValues::kCount);
   for (Rgb& value : field) value = {random.uniform(), random.uniform(), random.uniform()};
   Mesh mesh{.material = std::make_shared<Material>(Material{"floor"}), .voxels = {look}};
   mesh.voxels.add({0, -6, -4}, field);
+  mesh.voxels.add({0, -6, -12}, std::array{0.3f});
   return mesh;
 }
 

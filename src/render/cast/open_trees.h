@@ -20,6 +20,7 @@ enum class Step : uint8_t {
   kInstance,
   kEndOfSpace,
   kOtherLeaf,  // Of a kind that searches itself.
+  kMacrocell,
   kTurning,
   kTopLeaf,
   kTriangleWords,  // It only fetches the positions that they name, and kTriangles follows.
@@ -121,7 +122,7 @@ inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
   } else if (tree == RegionTrees::kCutInstances) {
     records[1] = Records::of(region->cut_instances.data(), Step::kInstance);
   } else if (tree == Primitives::kNumber<Bricks>) {
-    records[1] = Records::of(region->macrocells.data(), Step::kOtherLeaf);
+    records[1] = Records::of(region->macrocells.data(), Step::kMacrocell);
   } else {
     records[1] = Records::without_memory(Step::kOtherLeaf);
   }

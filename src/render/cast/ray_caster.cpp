@@ -118,6 +118,10 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     });
     take(Step::kTurning, [](Search& search, const Arrival&) { search.turn(); });
     take(Step::kOtherLeaf, [](Search& search, const Arrival&) { search.search_other_leaf(); });
+    if (!now->at(Step::kMacrocell).empty()) {
+      Search::search_macrocells(now->at(Step::kMacrocell));
+      advance(Step::kMacrocell);
+    }
     triangle_tests.run(now->at(Step::kTriangles), now->at(Step::kTopLeaf));
     advance(Step::kTopLeaf);
     advance(Step::kTriangles);

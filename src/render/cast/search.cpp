@@ -140,28 +140,14 @@ Search::Space& Search::inner_space() {
 void Search::search_other_leaf() {
   const TreeLink leaf = stack_.last();
   const OpenTree& tree = scene_->trees[leaf.tree];
-  const LeafRay leaf_ray{ray(), stack_.limit(), cast_->traits, space_->instance.id, goal_};
-  if (goal_ == Goal::kAnyHit && tree.tree == Primitives::kNumber<Bricks>)
-    return dim_by_bricks(*tree.region, leaf.link, leaf_ray);
   Primitives::with(tree.tree, [&]<typename Kind>() {
     if constexpr (kSearchesItself<Kind>) {
-      Kind::search_leaf(*tree.region, leaf.link.index(), leaf.link.count(), leaf_ray,
+      Kind::search_leaf(*tree.region, leaf.link.index(), leaf.link.count(), leaf_ray(),
                         [&](uint32_t primitive, float distance) {
                           return distance > 0 && offer<Kind>(tree, primitive, distance, false);
                         });
     }
   });
-}
-
-void Search::dim_by_bricks(const Region& region, BvhLink leaf, const LeafRay& leaf_ray) {
-  const auto counts = [&](const RegionMacrocell& bricks) {
-    return cast_->filter == nullptr ||
-           !cast_->filter->ignores(
-               region.object_of(region.surfaces[bricks.surface], space_->instance.pose.object));
-  };
-  uint32_t& cut = cast_->hit.cut_threads();
-  Bricks::dim_by_leaf(region, leaf.index(), leaf_ray, counts, cut);
-  if (cut == kAllThreads) block();
 }
 
 void Search::turn() {

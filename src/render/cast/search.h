@@ -8,6 +8,9 @@
 
 namespace ferry {
 
+struct Arrival;
+class BrickSearch;
+
 // A hit's id takes several reads to work out, so that is left until it is needed.
 struct UnnamedHit {
   void fetch() const {
@@ -67,6 +70,7 @@ class Search {
   void open_moving_node(const NodeMotion& motion);
   void enter_instance(const StoredInstance& stored);
   void search_other_leaf();
+  static void search_macrocells(std::span<const Arrival> arrivals);
   void turn();
   // Returns true if that ends the search.
   bool end_space();
@@ -130,7 +134,12 @@ class Search {
   template <typename Kind>
   bool is_accepted(const OpenTree& tree, uint32_t primitive, float distance);
   void block();
-  void dim_by_bricks(const Region& region, BvhLink leaf, const LeafRay& leaf_ray);
+  LeafRay leaf_ray() const {
+    return {ray(), stack_.limit(), cast_->traits, space_->instance.id, goal_};
+  }
+  // False if the ray does not meet that volume.
+  bool start_bricks(const RegionMacrocell& cell, std::optional<BrickSearch>& bricks);
+  void end_bricks(const BrickSearch& bricks);
 
   // These are in search_errands.cpp.
   void resume();

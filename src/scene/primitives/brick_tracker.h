@@ -21,7 +21,8 @@ class BrickTracker {
         cell_(cell),
         ray_(ray),
         rate_(rate),
-        leap_state_(ray.traits.seed + ray.instance * (2 * uint64_t{cell.key} + 1) + cell.key * 0xd1342543de82ef95) {
+        leap_state_(ray.traits.seed + ray.instance * (2 * uint64_t{cell.key} + 1) +
+                    cell.key * 0xd1342543de82ef95) {
     static_assert(kMacrocellSide == kLaneCount);
     alignas(32) static constexpr std::array<PerLane<float>, 2> kExitPlanes = {
         {{1, 2, 3, 4, 5, 6, 7, 8}, {7, 6, 5, 4, 3, 2, 1, 0}}};
@@ -31,30 +32,27 @@ class BrickTracker {
     for (int axis = 0; axis < 3; ++axis) {
       const uint32_t side = slab.near_side[axis];
       const auto distance_to = [&](auto plane) {
-        return (plane * cell.brick_size + cell.lower[axis] - slab.origin[axis]) * slab.near_scale[axis];
+        return (plane * cell.brick_size + cell.lower[axis] - slab.origin[axis]) *
+               slab.near_scale[axis];
       };
       exits_[axis] = distance_to(Floats(_mm256_load_ps(kExitPlanes[side].data())));
       brick_end_ = max(brick_end_, distance_to(to_float(side * kMacrocellSide)));
       far = min(far, exits_[axis][kMacrocellSide - 1]);
       end_ = min(end_, exits_[axis][cell.last_layer[side][axis]]);
     }
-    mean_leap_ = max(1 / (rate * cell.most), (far - brick_end_) * (1 / kMostDepth / kMacrocellSide));
+    mean_leap_ =
+        max(1 / (rate * cell.most), (far - brick_end_) * (1 / kMostDepth / kMacrocellSide));
   }
 
   bool step() { return (walk() || leap()) && distance_ <= ray_.limit; }
 
+  const LeafRay& ray() const { return ray_; }
   uint32_t brick() const { return brick_; }
   float distance() const { return distance_; }
   Vec3f point() const { return ray_.ray.ray.origin + ray_.ray.ray.direction * distance_; }
   // The collision is real if the field is above this.
   float threshold() const { return unit_float(bits_ << 24) * majorant_; }
   uint32_t thread() const { return bits_ & 7; }
-  float field() const {
-    const RegionBrick& brick = region_.bricks[brick_];
-    if (brick.values == RegionBrick::kNone) return brick.most;
-    const float share = region_.brick_values[brick.values].at(to_lanes(point() - brick.lower));
-    return brick.least + (brick.most - brick.least) * share;
-  }
 
  private:
   // It bounds the work. A brick that is denser is thinned to this, and is still as good as opaque.
@@ -108,7 +106,7 @@ class BrickTracker {
 
   const Region& region_;
   const RegionMacrocell& cell_;
-  const LeafRay& ray_;
+  const LeafRay ray_;
   const float rate_;
   std::array<Floats, 3> exits_;  // Where the ray leaves each layer of bricks, in its own order.
   float end_ = kInfinity;        // The region has no brick beyond it.

@@ -17,10 +17,11 @@ inline Rgb share_left(uint32_t cut_threads) {
   return {left(0), left(8), left(16)};
 }
 
-// A region's bricks (geometry/brick.h), as traversal sees them. A leaf is a macrocell. A ray hits a
-// brick where it first collides in it, by delta tracking, with random numbers that depend only on
-// the ray, the instance and the macrocell. The nearest of such hits is distributed as the first
-// collision in all the volumes together, however they overlap.
+// A region's bricks (geometry/brick.h), as traversal sees them. A leaf is a macrocell, and a
+// BrickSearch searches it. A ray hits a brick where it first collides in it, by delta tracking,
+// with random numbers that depend only on the ray, the instance and the macrocell. The nearest of
+// such hits is distributed as the first collision in all the volumes together, however they
+// overlap.
 class Bricks {
  public:
   using Record = RegionBrick;
@@ -39,33 +40,11 @@ class Bricks {
     return x ^ std::rotl(y, 11) ^ std::rotl(z, 22);
   }
 
-  static bool search_leaf(const Region& region, uint32_t macrocell, uint32_t, const LeafRay& ray,
-                          auto offer) {
-    if (ray.traits.volumes == nullptr) return false;
-    const auto [brick, distance] = first_collision(region, region.macrocells[macrocell], ray);
-    return distance > 0 && offer(brick, distance);
-  }
-  // For a shadow ray: adds to `cut` if the macrocell `counts`.
-  static void dim_by_leaf(const Region& region, uint32_t macrocell, const LeafRay& ray, auto counts,
-                          uint32_t& cut) {
-    const RegionMacrocell& cell = region.macrocells[macrocell];
-    if (ray.traits.volumes != nullptr && counts(cell)) cut = cut_threads(region, cell, ray, cut);
-  }
-
   // As the shot has it.
-  static VolumeLook look(const Region& region, const RegionMacrocell& cell, const MaterialOverrides& shot);
+  static VolumeLook look(const Region& region, const RegionMacrocell& cell,
+                         const MaterialOverrides& shot);
   // At a point of the volume's own space.
   static Rgb tint(const Region& region, const Record& brick, Vec3f point);
-
- private:
-  struct Collision {
-    uint32_t brick = 0;
-    float distance = 0;  // Zero if there is none within the ray's limit.
-  };
-
-  static Collision first_collision(const Region& region, const RegionMacrocell& cell, const LeafRay& ray);
-  static uint32_t cut_threads(const Region& region, const RegionMacrocell& cell, const LeafRay& ray,
-                              uint32_t cut);
 };
 
 }  // namespace ferry
