@@ -150,7 +150,8 @@ the commits that it cites.
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 | [curves](curves.md) | How are hairs stored and hit? | As straight segments with a hit in closed form, under boxes that turn and move with them. | 352 bytes a moving hair; equal noise in 0.34 to 0.39 of Cycles' time |
-| [volumes](volumes.md) | How is a grid cut among workers without changing a bit? | A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. | A cloud in 0.17 of Cycles' time |
+| [macrocells](macrocells.md) | Must a ray pay for each brick that it crosses? | No: it leaps under a majorant that 512 bricks share, and rays wait for memory together. | A smoky room 1.8 times as fast, and a cloud 1.6 |
+| [volumes](volumes.md) † | How is a grid cut among workers without changing a bit? | A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. | A cloud in 0.17 of Cycles' time |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [animated-geometry](animated-geometry.md) | How does geometry move from frame to frame? | Each frame is a scene, pushed as an edit of the one before. | The workers bake 1 to 2% of a scene for each later frame |
 | [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |

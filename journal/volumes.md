@@ -3,6 +3,8 @@
 **Decision.** A grid is a prototype whose primitives are bricks of 8 x 8 x 8 voxels. A collision is an ordinary hit, and a shadow ray carries a set of
 threads that volumes cut. 2027-01-08; in use.
 
+**Since this was written,** rays leap through [macrocells](macrocells.md) of bricks, and no longer draw a number in each brick.
+
 ## The problem
 
 A grid may be larger than a worker, and no bit may depend on where it is cut. Tracking that restarts at a region's border breaks that. Worse, a ray may

@@ -59,6 +59,15 @@ class Light(VolumeTest):
             image = self.picture(self.slab(grids=[ramp]), smoke("smoke", 0.1))
             self.assert_mean(image, math.exp(-0.1 * (numpy.linspace(0, 3, 20) ** 2).sum() / 8))
 
+    def test_a_dense_speck_out_of_view_does_not_change_the_thin_smoke_of_its_macrocell(self):
+        voxels = numpy.random.default_rng(2).random((96, 72, 100)) / 3 * (numpy.arange(100) % 40 < 20)
+        expected = numpy.exp(-TINT * voxels[16:80, 16:48].sum(axis=2).mean() / 8)
+        shadow = {"lights": SUN, "objects": [{"name": "/slab", "visible_to_camera": False}], "materials": MATTE}
+        for voxels[::8, -1, ::8] in 0, 3, 1e9:
+            prims = self.slab(grids=[grid(voxels, first=(-16, -16, 4))]), smoke("smoke", TINT)
+            self.assert_mean(self.picture(*prims), expected)
+            self.assert_mean(self.picture(*prims, WALL, spp=8, **shadow), expected)
+
     def test_large_tiles_stay_small(self):
         stage = self.stage(self.slab(grids=[box((-4, -4, 0), (12, 8, 8), size=1 / 32)]), smoke("smoke", 1 / 8))
         self.assertLess(self.info(stage)["volume_bricks"], 512 * 384 * 256 / 8**3 / 4)
