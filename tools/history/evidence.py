@@ -5,6 +5,7 @@ from denoising import denoised_images
 from record import REFUSED
 from rules import NO_ROOM, described_images, hang_listings, last_sendings, listings_without_loss
 from rules import idle_submits, last_team, outage_statuses, restored_statuses
+from store_rules import stored_statuses
 
 
 def any_of(events):
@@ -88,6 +89,19 @@ def needs(history):
             "a denoised image": bool(denoised_images(history)),
             "one that workers denoised": any(call.get("blocks_by_workers") for call in calls),
         },
+        "acknowledged_is_stored": {
+            "a finished job with a store": bool(stored_statuses(history)),
+            "a census of the store": bool(history.of_kind("no workers")),
+        },
+        "no_worker_is_needed": {
+            "a finished job and no worker": any(period["jobs"] for period in history.of_kind("no workers"))
+        },
+        "store_trouble_is_told": {
+            "an outage of the store": any(period["is_outage"] for period in history.of_kind("store fault"))
+        },
+        "frames_pass_a_failing_store": {"a fault of the store": bool(history.of_kind("store fault"))},
+        "backups_restore": {"a backup": bool(history.of_kind("restore"))},
+        "keys_stay_secret": {"a store with keys": bool(history.of_kind("search for keys"))},
     }
 
 

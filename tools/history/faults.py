@@ -45,6 +45,9 @@ CLOCKS = "needs --clocks"
 ROOMY = "needs more room for jobs than --limits may leave"
 OTHER_BUILD = "needs --other-ferry"
 THREE_COPIES = "needs --copies 3"
+STORE = "needs --store"
+FOLDER = "needs --store folder"
+NO_STORE = "counts on the workers having the only copies"
 
 
 def fault(victims: tuple[str, ...], *traits: str) -> Callable[[Act], Act]:
@@ -518,7 +521,7 @@ def outage(nemesis, end_it):
     yield
 
 
-@fault(("worker",), ALONE)
+@fault(("worker",), ALONE, NO_STORE)
 def outage_until_return(nemesis, _):
     def bring_one_back(first):
         first.close()
@@ -527,7 +530,7 @@ def outage_until_return(nemesis, _):
     return outage(nemesis, bring_one_back)
 
 
-@fault(("worker",), ALONE)
+@fault(("worker",), ALONE, NO_STORE)
 def outage_until_push(nemesis, _):
     return outage(nemesis, lambda _: nemesis.studio.push(MAIN_SCENE, patience=30)["exit"] == 0)
 

@@ -8,11 +8,11 @@ import threading
 import time
 
 from lighting import Lighter
-from menagerie import LIGHTINGS, VIEWS
+from menagerie import LIGHTINGS, PRODUCTION_VIEWS, VIEWS
 from record import BAD_INPUT, REFUSED
 from studio import UNKNOWN
 from workload import GROVE, LATE_HARBORS, MAIN_SCENE, PASSING_HARBORS, PROPS, SCENES, SHOTS, YARDS
-from workload import LATE_QUARRY, MENAGERIE, QUARRIES, choose_order, order_of, thumbnail
+from workload import LATE_QUARRY, MENAGERIE, PRODUCTION, QUARRIES, choose_order, order_of, thumbnail
 
 RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
 STALL_SECONDS = 120  # With no progress, after which the farm has hung.
@@ -57,6 +57,7 @@ class Load:
         others["relights"] = functools.partial(self.relight, MAIN_SCENE)
         others["menagerie"] = functools.partial(self.relight, MENAGERIE)
         others["denoise"] = self.denoise
+        others["production"] = functools.partial(self.relight, PRODUCTION)
         habits += [habit for name, habit in others.items() if name in self.studio.clients]
         with concurrent.futures.ThreadPoolExecutor(len(habits)) as pool:
             people = [pool.submit(self.live, *person) for person in enumerate(habits)]
@@ -134,7 +135,8 @@ class Load:
 
     def relight(self, scene, artist, dice):
         """Keeps a view and its seed, and changes the lights, sometimes in mid-frame."""
-        studio, view = self.studio, dice.choice(["plain", *VIEWS])
+        views = [*PRODUCTION_VIEWS] if scene == PRODUCTION else ["plain", *VIEWS]
+        studio, view = self.studio, dice.choice(views)
         if scene not in studio.scenes | studio.passing_scenes:
             if not (studio.may_push and self.insist(lambda: studio.push(scene))):
                 self.over.wait(1)

@@ -15,6 +15,9 @@ VIEWS: dict[str, Json] = {
     "wax": {"bounces": 2, "materials": [{"name": "*"} | SKIN]},
     "wig": {"bounces": 2, "materials": [{"name": "*"} | HAIR]},
 }
+PRODUCTION_VIEWS: dict[str, Json] = {
+    shot: {"base": shot, "bounces": 3} for shot in ("regatta", "tavern", "fur", "cloud", "grove")
+}
 LIGHTINGS = 5
 
 
@@ -25,11 +28,11 @@ def relit_shot(view: str, lighting: int) -> Json:
     lamp = {"type": "sphere", "center": [3 * moved, 5, -2], "radius": 1, "radiance": 20}
     sky = {"type": "environment", "radiance": 0.2}
     lights = [sun | {"irradiance": [3, 1 + lighting, 2]}, lamp, sky]
-    return VIEWS[view] | {"lights": lights} | ({"clamp": 2} if moved == 2 else {})
+    return (VIEWS | PRODUCTION_VIEWS)[view] | {"lights": lights} | ({"clamp": 2} if moved == 2 else {})
 
 
 def write_relit_shots(folder: pathlib.Path) -> None:
-    for view in VIEWS:
+    for view in VIEWS | PRODUCTION_VIEWS:
         for lighting in range(LIGHTINGS):
             (folder / f"{view}-{lighting}.json").write_text(json.dumps(relit_shot(view, lighting)))
 

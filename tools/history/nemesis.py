@@ -7,6 +7,8 @@ import time
 from faults import ALONE, DESTROYS, FAULTS, MIRRORED, SPOILS
 from load import eventually
 from nodes import domain, holders
+from record import FILE_NAME
+from stores import blobs_lacking
 from workload import MAIN_SCENE
 
 MOMENTS = (None, None, "push", "generate", "submit", "wait", "preview", "last percent")
@@ -15,10 +17,11 @@ DURATIONS = (0.1, 1, 3, 5, 5, 13)
 
 
 class Nemesis:
-    def __init__(self, nodes, studio, scratch, options):
+    def __init__(self, nodes, studio, scratch, options, store=None):
         self.nodes, self.studio, self.record = nodes, studio, studio.record
         self.scratch, self.options = scratch, options
         self.dice = random.Random(f"{options.seed} nemesis")
+        self.store, self.backups = store, []
         self.gone = set()
         self.losses = 0
         self.faults_in_force = 0
@@ -89,7 +92,7 @@ class Nemesis:
 
     def may_destroy(self):
         """The first loss is always fair. Later ones wait for its repair, or are marked."""
-        if self.losses and not self.is_whole():
+        if self.losses and not self.store and not self.is_whole():
             if not self.options.second_loss:
                 return False
             self.record.add("second loss")
@@ -97,6 +100,9 @@ class Nemesis:
         return True
 
     def short_of_copies(self, scenes, workers, copies=None):
+        """With a store, only its copies count."""
+        if self.store:
+            return blobs_lacking(self.store, {one: self.studio.materials.baked(one) for one in sorted(scenes)})
         short, domains = {}, {worker["name"]: domain(worker) for worker in workers}
         copies = copies or self.options.copies
         for scene in sorted(scenes):
@@ -168,6 +174,18 @@ class Nemesis:
             self.record.add("absent", node=node["name"], log=self.nodes.last_words(node))
         self.await_copies()
         short = self.short_of_copies(self.studio.scenes, self.present("worker"))
-        self.record.add("census", short=short)
+        eventually(lambda: not (self.store and self.studio.store_trouble()), 60)
+        self.record.add("census", short=short, store_trouble=self.store and self.studio.store_trouble())
+        if self.store and self.store.secrets:
+            self.search_for_keys()
         if self.options.caps:
             self.record.add("memory", workers=self.nodes.cgroup_figures())
+
+    def search_for_keys(self):
+        """In all that clients were told, and in the farm's logs, records and disks."""
+        found = []
+        for path in [self.record.folder / FILE_NAME, *self.nodes.folder.rglob("*")]:
+            with contextlib.suppress(FileNotFoundError):
+                content = path.read_bytes() if path.is_file() else b""
+                found += [str(path)] * any(key.encode() in content for key in self.store.secrets)
+        self.record.add("search for keys", found_in=found)

@@ -39,10 +39,11 @@ class Nodes(LocalFarm):
     program = None  # For coordinators and workers, in place of the one that made the farm.
     is_altered = False  # Whether some commands are not those that `ferry farm` knows.
 
-    def start(self, options):
+    def start(self, options, store=None):
         domains, isolated, limits = options.domains, options.isolated, options.limits
         size = ["--workers", options.workers, "--worker-memory", options.memory[0]]
         size += ["--replicas", options.replicas, *["--copies=3"] * (options.copies == 3)]
+        size += ["--store", store.location] if store else []
         self.up(*size, *["--secure"] * options.secure, *["--cgroup"] * options.caps)
         self.all = self.record["processes"]
         self.stopped = set()

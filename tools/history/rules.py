@@ -6,6 +6,7 @@ import math
 from denoising import denoised_layers_are_whole
 from load import scenes_short_of_copies
 from record import BAD_INPUT, REFUSED
+from store_rules import STORE_RULES
 from studio import ENDED, SUBMITS
 from workload import LATE_HARBORS
 
@@ -171,7 +172,7 @@ def one_key_one_job(history, _):
 
 def commands_end_cleanly(history, _):
     for call in history.calls:
-        makes_image = call["verb"] in ("preview", "wait", "frame") or call.get("detach") is False
+        makes_image = call["verb"] in ("preview", "wait", "frame", "restored") or call.get("detach") is False
         must_print = call["verb"] == "status" or call.get("detach")
         answers = {"job"} if call["verb"] in SUBMITS else {"status", "farm"}
         if call["ending"] == "hung":
@@ -538,6 +539,7 @@ RULES = [
     workers_stay_under_caps,
     departures_lose_nothing,
     denoised_layers_are_whole,
+    *STORE_RULES,
 ]
 
 

@@ -37,6 +37,8 @@ def record_departure(nemesis: Any, scenes: set[str], gone: list[Node], late: lis
     held = {name for worker in staying for name in os.listdir(f"{worker['data_dir']}/blobs")}
     blobs = {scene: nemesis.studio.materials.baked(scene).glob("blobs/*/*") for scene in scenes}
     lost = sorted(scene for scene in scenes if any(blob.name not in held for blob in blobs[scene]))
+    if nemesis.store:
+        lost = sorted(nemesis.short_of_copies(scenes, staying))
     nemesis.record.add("departure", lost=lost, late=[worker["name"] for worker in late])
 
 
@@ -100,9 +102,10 @@ def two_disks(nemesis: Any, _: Node) -> Iterator[None]:
 
 @fault(("worker",), ALONE, DESTROYS, BY_NAME)
 def mass_loss(nemesis: Any, _: Node) -> Iterator[None]:
-    """The same with no notice, after which scenes may have to be pushed again."""
+    """The same with no notice, after which a farm with no store may need its scenes pushed again."""
     workers = half_of_the_workers(nemesis)
-    nemesis.record.add("second loss")
+    if not nemesis.store:
+        nemesis.record.add("second loss")
     destroy(nemesis, workers)
     yield
     for worker in workers:
@@ -113,11 +116,12 @@ def mass_loss(nemesis: Any, _: Node) -> Iterator[None]:
 def churn(nemesis: Any, _: Node) -> Iterator[None]:
     """Each worker in turn is destroyed, and comes back empty as the next goes. Nothing may be lost.
 
-    They go 3 s apart, or as soon after that as the scenes have their copies again."""
+    They go 3 s apart, or, with no store, as soon after that as the scenes have their copies again."""
     workers = nemesis.present("worker")
     for worker in nemesis.dice.sample(workers, len(workers)):
         destroy(nemesis, [worker])
         time.sleep(CHURN_SECONDS)
-        nemesis.await_copies()
+        if not nemesis.store:
+            nemesis.await_copies()
         nemesis.nodes.restart(worker)
     yield

@@ -194,6 +194,9 @@ class Studio:
     def farm_status(self, **how):
         return self.call("status", ["--json"], {}, **how)
 
+    def store_trouble(self):
+        return self.farm_status().get("farm", {}).get("store", {}).get("trouble", "")
+
     def preview(self, job, **how):
         return self.call("preview", [job], {"job": job}, makes_image=True, **how)
 

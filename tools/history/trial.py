@@ -12,21 +12,23 @@ import tempfile
 import time
 
 from archive import archive
+from backups import restore
 from check import check
 from faults import ALONE, BY_NAME, CLOCKS, FAULTS, IN_MEMORY, ISOLATED, MIRRORED, OTHER_BUILD, VOLUMES
-from faults import ROOMY, THREE_COPIES, fault
+from faults import FOLDER, NO_STORE, ROOMY, STORE, THREE_COPIES, fault
 from load import Load, names_of, settle
 from mirror import can_mirror
 from nemesis import Nemesis
 from nodes import Nodes
 from record import read_record
 from recorder import add_load_options, open_studio
+from stores import open_store
 
 # Whatever is started in them ends with the trial.
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
-fault(("worker",), ALONE, BY_NAME)(archive)
-for module in ("etcd_faults", "machine_faults", "message_faults", "probes", "spot_faults"):
+fault(("worker",), ALONE, BY_NAME, NO_STORE)(archive)
+for module in ("etcd_faults", "machine_faults", "message_faults", "probes", "spot_faults", "store_faults"):
     importlib.import_module(module)  # For the faults that it adds.
 
 
@@ -47,6 +49,9 @@ def obstacle(name, options):
         CLOCKS: options.clocks,
         ROOMY: not options.limits,
         THREE_COPIES: options.copies == 3,
+        STORE: options.store,
+        FOLDER: options.store == "folder",
+        NO_STORE: not options.store,
         OTHER_BUILD: options.other_ferry,
     }
     traits = FAULTS[name.split(":")[0]].traits
@@ -61,6 +66,7 @@ def parse_options():
     # With more replicas than a big scene would get, few rays would travel.
     parser.add_argument("--replicas", default="2%", help="as for `ferry farm up`")
     parser.add_argument("--copies", type=int, choices=(2, 3), default=2, help="the same")
+    parser.add_argument("--store", choices=("folder", "s3"), help="give the farm a store of that kind")
     parser.add_argument("--domains", type=int, help="failure domains (default: one for each worker)")
     parser.add_argument(
         "--faults",
@@ -95,13 +101,17 @@ def parse_options():
 
 
 def make_history(options, faults):
-    with Nodes(options.ferry, pathlib.Path(options.out, "farm").resolve()) as nodes:
-        nodes.start(options)
+    out = pathlib.Path(options.out).resolve()
+    with (
+        open_store(options.store, out / "store", options.isolated) as store,
+        Nodes(options.ferry, out / "farm") as nodes,
+    ):
+        nodes.start(options, store)
         names = [*names_of(options.artists), "stranger"]
         farm_files = nodes.admit(names) if options.secure else None
         with open_studio(options, nodes.record["coordinators"], farm_files) as studio:
             with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch:
-                nemesis = Nemesis(nodes, studio, pathlib.Path(scratch), options)
+                nemesis = Nemesis(nodes, studio, pathlib.Path(scratch), options, store)
                 with contextlib.ExitStack() as lasting:
                     with Load(studio, options).running():
                         nemesis.run(faults, None if options.once else options.seconds)
@@ -111,6 +121,8 @@ def make_history(options, faults):
                             time.sleep(20)
                     settle(studio)
                 nemesis.audit()
+                if nemesis.backups:
+                    restore(nemesis, nemesis.backups[0])
 
 
 def main():

@@ -12,7 +12,7 @@ import struct
 import subprocess
 import threading
 
-from menagerie import LIGHTINGS, VIEWS, menagerie_source, write_relit_shots
+from menagerie import LIGHTINGS, PRODUCTION_VIEWS, VIEWS, menagerie_source, write_relit_shots
 
 MAIN_SCENE = "harbor-0"
 SCENES = [f"harbor-{seed}" for seed in range(10)]
@@ -28,6 +28,7 @@ PROPS = [f"prop-{edit}" for edit in range(4)]
 # Many files, for several readers to share. The last comes only once the faults are over.
 *QUARRIES, LATE_QUARRY = [f"quarry-{edit}" for edit in range(4)]
 MENAGERIE = "menagerie"
+PRODUCTION = "production"
 SOURCES = [*YARDS, *PROPS, GROVE, *QUARRIES, LATE_QUARRY, MENAGERIE]
 # The farm meets these only once the faults are over. The first is pushed, and the second generated.
 LATE_HARBORS = ["harbor-11", "harbor-12"]
@@ -62,7 +63,7 @@ LOOKS = {f"look-{n}": (96, 64, f"--shot {{folder}}/look-{n}.json", ()) for n in 
 PANS = {f"pan-{n}": (70, 40, f"--shot {{folder}}/pan.json --frames {n}", ()) for n in range(1, 7)}
 RELIGHTS = {
     f"{view}-{n}": (96, 64, f"--shot {{folder}}/{view}-{n}.json", (4, 12))
-    for view, n in itertools.product(VIEWS, range(LIGHTINGS))
+    for view, n in itertools.product(VIEWS | PRODUCTION_VIEWS, range(LIGHTINGS))
 }
 SHOTS |= SPECKS | KEEPSAKES | LOOKS | PANS | RELIGHTS
 MAIN_SHOTS = ["waterfront", "market", "street", "aerial", "own-sky"]
@@ -205,7 +206,7 @@ class Materials:
 
     def __init__(self, ferry, folder, scale, grove_megabytes):
         self.ferry, self.folder, self.scale = str(ferry), pathlib.Path(folder), scale
-        self.locks = {scene: threading.Lock() for scene in HARBORS + SOURCES}
+        self.locks = {scene: threading.Lock() for scene in [*HARBORS, *SOURCES, PRODUCTION]}
         self.scene_id = functools.cache(self.read_scene_id)
         self.folder.mkdir(parents=True, exist_ok=True)
         write_sky(self.folder, "own-sky", 0)
@@ -230,6 +231,8 @@ class Materials:
         """Regions are so small that most rays leave the worker that they were born on."""
         if scene in SOURCES:
             return [self.folder / f"{scene}.pbrt", "--region-size", "64KB"]
+        if scene == PRODUCTION:
+            return ["harbor", "--size", f"{10 * self.scale}MB", "--region-size", "256KB", "--production"]
         seed = HARBORS.index(scene)
         return ["harbor", "--size", f"{10 * self.scale}MB", "--region-size", "64KB", "--seed", seed]
 

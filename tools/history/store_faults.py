@@ -1,0 +1,106 @@
+"""Faults of a farm with a store. See faults.py for what a fault is."""
+
+import contextlib
+import time
+from collections.abc import Iterator
+from typing import Any
+
+from archive import for_each
+from faults import ALONE, BY_NAME, DESTROYS, FAULTS, FOLDER, ISOLATED, MIRRORED, STORE, fault, throttle
+from load import eventually, scenes_short_of_copies
+from spot_faults import Node, destroy
+from workload import MAIN_SCENE, thumbnail
+
+TROUBLE_SECONDS = 60  # The documents give no time. The leader tries the store every 10 s.
+OF_THE_STORE = (STORE, ISOLATED, MIRRORED, ALONE, BY_NAME)
+
+
+def render_thumbnail(studio: Any) -> dict[str, Any]:
+    key = studio.new_key("auditor", thumbnail(MAIN_SCENE))
+    return dict(studio.submit(key, detach=False, patience=30, kill_after=100))
+
+
+def workers_hold_the_scene(studio: Any) -> bool:
+    farm = studio.farm_status().get("farm")
+    return bool(farm) and not scenes_short_of_copies(farm, [MAIN_SCENE])
+
+
+def second_fault(nemesis: Any) -> contextlib.AbstractContextManager[Any]:
+    """One that makes the farm need its store, as often as `--overlap` says."""
+    if nemesis.dice.random() >= nemesis.options.overlap:
+        return contextlib.nullcontext()
+    name = nemesis.dice.choice(("mass-loss", "mass-loss", "kill:leader", "empty-disk"))
+    harm: contextlib.AbstractContextManager[Any] = nemesis.inflict(name)
+    return harm
+
+
+def ail(nemesis: Any, ailment: contextlib.AbstractContextManager[None], is_outage: bool) -> Iterator[None]:
+    """A frame is rendered meanwhile. In an outage no write succeeds, which the farm must notice."""
+    studio = nemesis.studio
+    nemesis.await_service()
+    render_thumbnail(studio)
+    eventually(lambda: workers_hold_the_scene(studio))
+    with ailment:
+        start = studio.record.now()
+        frame = render_thumbnail(studio)
+        if is_outage:
+            eventually(studio.store_trouble, TROUBLE_SECONDS)
+        studio.record.add("store fault", start=start, key=frame["key"], is_outage=is_outage)
+        with second_fault(nemesis):
+            yield
+        time.sleep(nemesis.dice.choice((0, 3, 8)))
+
+
+@fault(("worker",), *OF_THE_STORE)
+def store_down(nemesis: Any, _: Node) -> Iterator[None]:
+    return ail(nemesis, nemesis.store.down(), is_outage=True)
+
+
+@fault(("worker",), *OF_THE_STORE)
+def store_hangs(nemesis: Any, _: Node) -> Iterator[None]:
+    return ail(nemesis, nemesis.store.hung(), is_outage=True)
+
+
+@fault(("worker",), *OF_THE_STORE)
+def store_slow(nemesis: Any, _: Node) -> Iterator[None]:
+    """It answers for a fiftieth of a second at a time."""
+    slowness = contextlib.contextmanager(throttle)(nemesis.store.hung, 0.02, nemesis.dice.choice((0.2, 1, 2)))
+    return ail(nemesis, slowness, is_outage=False)
+
+
+@fault(("worker",), FOLDER, *OF_THE_STORE)
+def store_full(nemesis: Any, _: Node) -> Iterator[None]:
+    return ail(nemesis, nemesis.store.full(), is_outage=True)
+
+
+@fault(("worker",), FOLDER, *OF_THE_STORE)
+def store_wrong_bytes(nemesis: Any, _: Node) -> Iterator[None]:
+    return ail(nemesis, nemesis.store.garbled(nemesis.dice), is_outage=False)
+
+
+@fault(("worker",), STORE, ALONE, DESTROYS, BY_NAME)
+def lose_all(nemesis: Any, _: Node) -> Iterator[None]:
+    """Every worker is destroyed. With none, each finished image is fetched, and a job is submitted."""
+    studio, workers = nemesis.studio, nemesis.present("worker")
+    scenes = studio.scenes.copy()
+    destroy(nemesis, workers)
+    start = studio.record.now()
+    lacking = nemesis.short_of_copies(scenes, [])
+    listed = studio.farm_status(patience=30).get("farm", {}).get("jobs", [])
+    done = sorted({job["job"] for job in listed if job["state"] == "done"} & {*studio.jobs.values()})
+    for_each(lambda job: studio.wait(job, patience=30, kill_after=60, sure=True), done)
+    key = studio.new_key("auditor", thumbnail(nemesis.dice.choice(sorted(scenes))))
+    studio.submit(key, patience=30)
+    studio.record.add("no workers", start=start, lacking=lacking, jobs=done, key=key)
+    yield
+    for worker in workers:
+        nemesis.nodes.restart(worker)
+        time.sleep(nemesis.dice.choice((0, 0, 4)))
+
+
+@fault(("worker",), STORE, ALONE, DESTROYS, BY_NAME)
+def lose_all_and_leader(nemesis: Any, _: Node) -> Iterator[None]:
+    """The same, so that the next leader has only etcd and the store to go by."""
+    with FAULTS["kill"].act(nemesis, nemesis.choose_victim("leader", None, 0)):
+        destroy(nemesis, nemesis.present("worker"))
+    return lose_all(nemesis, _)
