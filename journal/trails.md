@@ -21,6 +21,9 @@ in the order of the waves and read in the same order, so nothing is sorted but o
 change every path: the grid, links, lobe factors, lights without shadows, and which baked emitters are dark. A hash of them marks each chunk, and other chunks are dropped.
 
 **Hits stay,** because a byte of them saves three times as much: 2.4 µs for 75 bytes, against 3.4 µs for 380. So trails get only what a whole view of hits would leave.
+At first they kept what they had when other artists came, and a full table then had no room for hits. Now those beyond their limit give way.
+
+A trail that a moved light has made useless is not freed until its view is. So many edits of large lights fill the room for trails, and the rays that those lights have changed are then kept as hits.
 
 ## Shadows in the steps
 

@@ -57,7 +57,7 @@ void CastTable::Access::sort_block() {
   if (block_->log_bytes() == 0) return;
   table_.freed_bytes_ += before;
   const uint64_t loan = block_->bytes_to_sort();
-  if (table_.take_memory(shard_->bytes, loan, table_.limit_)) {
+  if (table_.take_for_hits(*shard_, loan, table_.limit_)) {
     block_->sort();
     table_.give_back(*shard_, before + loan - block_->bytes());
   } else {
@@ -133,18 +133,6 @@ bool CastTable::take_memory(uint64_t& account, uint64_t bytes, uint64_t limit) {
   return false;
 }
 
-bool CastTable::grow(Shard& shard, uint64_t bytes) {
-  const uint64_t limit = limit_;
-  if (take_memory(shard.bytes, bytes, limit - limit / kSortingShare)) return true;
-  if (!is_full_) is_full_ = true;
-  return false;
-}
-
-void CastTable::give_back(Shard& shard, uint64_t bytes) {
-  shard.bytes -= bytes;
-  bytes_ -= bytes;
-}
-
 // The newest go first, as a frame's last samples do.
 void CastTable::drop_chunks_while(auto must_go) {
   const std::lock_guard lock(chunks_mutex_);
@@ -153,6 +141,26 @@ void CastTable::drop_chunks_while(auto must_go) {
     chunk_bytes_ -= bytes;
     bytes_ -= bytes;
   }
+}
+
+// Trails give way, as they must once other artists have taken some of a view's share.
+bool CastTable::take_for_hits(Shard& shard, uint64_t bytes, uint64_t limit) {
+  if (take_memory(shard.bytes, bytes, limit)) return true;
+  drop_chunks_while(
+      [&](const TrailChunk&) { return chunk_bytes_ > trail_limit_ && bytes_ + bytes > limit; });
+  return take_memory(shard.bytes, bytes, limit);
+}
+
+bool CastTable::grow(Shard& shard, uint64_t bytes) {
+  const uint64_t limit = limit_;
+  if (take_for_hits(shard, bytes, limit - limit / kSortingShare)) return true;
+  if (!is_full_) is_full_ = true;
+  return false;
+}
+
+void CastTable::give_back(Shard& shard, uint64_t bytes) {
+  shard.bytes -= bytes;
+  bytes_ -= bytes;
 }
 
 std::shared_ptr<TrailChunk> CastTable::add_chunk(uint64_t terms, size_t wanted_bytes) {

@@ -94,6 +94,7 @@ class CastTable {
   };
 
   bool take_memory(uint64_t& account, uint64_t bytes, uint64_t limit);
+  bool take_for_hits(Shard& shard, uint64_t bytes, uint64_t limit);
   bool grow(Shard& shard, uint64_t bytes);
   void give_back(Shard& shard, uint64_t bytes);
   void clear(Shard& shard);

@@ -105,6 +105,16 @@ TEST_F(TrailTest, ATableThatMustShrinkKeepsItsFirstTrails) {
   EXPECT_LE(table_->bytes(), limit);
 }
 
+TEST_F(TrailTest, TrailsThatFillAShrunkenShareGiveWayToHits) {
+  render_unshaded();
+  table_->set_limit(table_->bytes() - 1);
+  table_->set_limit(table_->bytes());
+  CastTable::Access access(*table_, 9);
+  const CastName name = CastName::of(PathRay{.key = {{99, 99}, 0}});
+  access.keep(name, Hit{}, nullptr);
+  EXPECT_TRUE(table_->covers(1000));
+}
+
 TEST_F(TrailTest, AViewWithRoomOnlyForHitsKeepsThose) {
   KeptViews views;
   table_ = views.open("ann", {}, {"camera", kGigabyte / 100});
