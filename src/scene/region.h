@@ -10,6 +10,7 @@
 #include "geometry/triangle.h"
 #include "scene/motion_arrays.h"
 #include "scene/primitives/curve_arrays.h"
+#include "scene/region_network.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
 #include "shading/media/volume_look.h"
@@ -34,9 +35,29 @@ struct RegionBrick : BrickExtent {
 
   uint32_t surface;
   uint32_t index;
-  uint32_t look;
+  uint32_t macrocell;
   uint32_t values = kNone;
   uint32_t tints = kNone;
+};
+
+// Those bricks of a macrocell that the region has.
+struct RegionMacrocell {
+  // These four are the same in every region.
+  Vec3f lower;
+  float brick_size;
+  float most;
+  uint32_t key;
+
+  float least;  // Of their values, or zero if any has tints.
+  uint32_t surface;
+  uint32_t look;
+  uint32_t unused = 0;
+  // [the side that a ray comes from][axis]: how many layers it crosses before the last with a
+  // brick.
+  std::array<std::array<uint8_t, 4>, 2> last_layer;
+  // For each x, the first of its bricks, and a bit for each at 8 y + z.
+  std::array<uint32_t, kMacrocellSide> first_brick;
+  std::array<uint64_t, kMacrocellSide> has_brick;
 };
 
 // A mesh that has primitives in the region.
@@ -53,9 +74,9 @@ struct RegionMaterial {
   NameKey name;
   NameKey object;
   uint32_t first_binding;
-  uint32_t binding_count;  // The cut-out is not among these.
+  uint32_t binding_count;  // Neither the cut-out nor a network's images are among these.
   SurfaceParameters parameters;
-  uint32_t unused = 0;
+  uint32_t network = 0;  // One more than its place among the region's, or zero for none.
 };
 static_assert(sizeof(RegionMaterial) == 28 + sizeof(SurfaceParameters));
 
@@ -86,10 +107,15 @@ struct RegionArrays {
   MotionArrays<Array> motion;
 
   Array<BvhNode> brick_nodes;
-  Array<RegionBrick> bricks;  // In the order of the leaves.
+  Array<RegionMacrocell> macrocells;  // Each is a leaf.
+  Array<RegionBrick> bricks;
   Array<VolumeLook> volume_looks;
   Array<BrickValues> brick_values;
   Array<BrickTints> brick_tints;
+
+  // Only in an extended region.
+  Array<RegionNetwork> networks;
+  Array<ProgramStep> program_steps;
 
   bool is_extended() const { return !extras.empty(); }
 };

@@ -49,6 +49,7 @@ struct HitPrimitive {
   uint32_t kind;                                 // Its number in Primitives.
   RayTraits traits;                              // Of the ray that hit it.
   const RegionSurface* known_surface = nullptr;  // A packed triangle's takes some decoding.
+  const uint64_t* instance_id;                   // Only with a pose.
 };
 
 // Whose surfaces are fetched from memory together.

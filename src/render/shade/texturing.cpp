@@ -123,6 +123,24 @@ std::optional<Rgb> Texturing::look_up(int lane, const LightOrigin& place) {
   return decode(reads_.back()).value().color;
 }
 
+Mask Texturing::look_up(Mask lanes, const PerLane<const TextureBinding*>& bindings,
+                        const WideVec2& uv, const Footprints& footprints,
+                        PerLane<TexelPatch>& patches) {
+  size_t next = purposes_.size();
+  for (const int lane : lanes) purposes_.push_back({bindings[lane], lane});
+  locate_the_rest(std::array{Places{uv, footprints}});
+  read_the_rest();
+  uint32_t lacking = 0;
+  for (const int lane : lanes) {
+    if (const TexelRead& read = reads_[next++]; read.texels) {
+      patches[lane] = decode(read);
+    } else {
+      lacking |= 1U << lane;
+    }
+  }
+  return Mask::of_bits(lacking);
+}
+
 std::vector<TexelRead> Texturing::reads_of(int lane) const {
   std::vector<TexelRead> reads;
   for (const auto [first, end] : {applied_, Request{requested_, reads_.size()}}) {
