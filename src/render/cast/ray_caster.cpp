@@ -47,10 +47,11 @@ void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
   if (releases_ != scene_.regions.releases()) scene_.trees.close_members();
   releases_ = scene_.regions.releases();
   scene_.hits.clear();
+  sampled_casts_.clear();
   run_with_best_instructions([&] { search_all(casts, more); });
   name_hits();
-  sample_rays(casts);
-  sample_rays(more);
+  for (const Cast* cast : sampled_casts_)
+    scene_.traffic.rays.push_back({cast->ray.origin, cast->ray.direction, cast->hit.distance});
 }
 
 inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
@@ -68,6 +69,7 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
       if (casts.empty()) std::swap(casts, more);
       from = beams_.start_of(casts, scene_.trees);
     }
+    sample_ray(casts.front(), from.root);
     search.start(casts.front(), from.root);
     prefetch_all<sizeof(Cast)>(&casts[min<size_t>(casts.size() - 1, 4)]);
     casts = casts.subspan(1);
@@ -149,16 +151,15 @@ void RayCaster::name_hits() {
     cast->hit = hit.named(cast->hit.distance, cast->cursor.site != kNoSite);
 }
 
-void RayCaster::sample_rays(std::span<const Cast> casts) {
+// The top is fitted only to rays that start at its root.
+inline void RayCaster::sample_ray(const Cast& cast, TreeLink root) {
   constexpr size_t kRaysPerSample = 251;
   constexpr size_t kMostSamples = 256;  // Nobody may come for them.
-  std::vector<RaySegment>& rays = scene_.traffic.rays;
-  for (; rays_before_sample_ < casts.size(); rays_before_sample_ += kRaysPerSample) {
-    const Cast& cast = casts[rays_before_sample_];
-    if (rays.size() < kMostSamples)
-      rays.push_back({cast.ray.origin, cast.ray.direction, cast.hit.distance});
-  }
-  rays_before_sample_ -= casts.size();
+  if (++rays_since_sample_ < kRaysPerSample) return;
+  rays_since_sample_ = 0;
+  if (root.tree == TreeLink::kBeams || cast.cursor.site != kNoSite) return;
+  if (scene_.traffic.rays.size() + sampled_casts_.size() < kMostSamples)
+    sampled_casts_.push_back(&cast);
 }
 
 // A ray in the top enters no region by its root. So the rays that pass through the first slot stand

@@ -48,11 +48,12 @@ class RayCaster {
  private:
   void search_all(std::span<Cast> casts, std::span<Cast> more);
   void name_hits();
-  void sample_rays(std::span<const Cast> casts);
+  void sample_ray(const Cast& cast, TreeLink root);
   void sample_visit(size_t slots);
 
   uint64_t releases_ = 0;  // The finder's, at the last cast.
-  size_t rays_before_sample_ = 0;
+  size_t rays_since_sample_ = 0;
+  std::vector<const Cast*> sampled_casts_;
   SearchedScene scene_;
   std::unique_ptr<Search[]> searches_;
   std::array<Site, 16>
