@@ -146,8 +146,7 @@ inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
   if (const auto motions = RegionTrees::motions(*region, tree); !motions.empty())
     records[0] = Records::of(motions.data(), Step::kMovingNode);
   if (tree == RegionTrees::kTriangles) {
-    records[1] = Records::of(region->triangle_words.data(), Step::kTriangleWords, 1);
-    records[0].fetch_stride = 0;
+    records[1] = Records::of(region->triangle_words.data(), Step::kTriangleWords, 256);
   } else if (tree == RegionTrees::kWholeInstances) {
     records[1] = Records::of(region->instances.data(), Step::kInstance);
   } else if (tree == RegionTrees::kCutInstances) {

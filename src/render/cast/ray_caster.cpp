@@ -26,18 +26,9 @@ class Round {
     const OpenTree::Records& records = trees[tree].records_of(link);
     const char* const record = &records.at<char>(link);
     const size_t apart = records.fetch_stride;
-    const char* const first = std::array{reinterpret_cast<const char*>(this), record}[apart != 0];
     add(records.step, {&search, record});
 #pragma GCC unroll 4
-    for (size_t i = 0; i < 4; ++i) prefetch(first + i * apart);
-  }
-  // A prefetch that misses the TLB holds up all that follows it, unless that is another. So those
-  // of the regions' records are made side by side.
-  void fetch(Step step, size_t lines) const {
-    for (const Arrival& arrival : at(step)) {
-      for (size_t i = 0; i < lines; ++i) prefetch(arrival.record + 64 * i);
-      prefetch(arrival.record + sizeof(BvhNode) - 1);
-    }
+    for (size_t i = 0; i < 4; ++i) prefetch(record + i * apart);
   }
 
  private:
@@ -113,8 +104,10 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     next->clear();
     meter_.count(busy);
     sample_visit(slots);
-    now->fetch(Step::kNode, 2);
-    now->fetch(Step::kTriangleWords, 4);
+    for (const Arrival& leaf : now->at(Step::kTriangleWords)) {
+      PackedTriangle(&leaf.at<uint32_t>()).fetch_lanes(leaf.search->stack().last().link.count());
+      next->add(Step::kTriangles, leaf);
+    }
     for (const Arrival& leaf : now->at(Step::kTopLeaf)) prefetch(leaf.record + sizeof(TopLeaf) - 1);
     for (const Arrival& node : now->at(Step::kMapNode))
       scene_.map.fetch_links(node.search->stack().last().link.index());
@@ -135,10 +128,6 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     });
     take(Step::kTurning, [](Search& search, const Arrival&) { search.turn(); });
     take(Step::kOtherLeaf, [](Search& search, const Arrival&) { search.search_other_leaf(); });
-    for (const Arrival& leaf : now->at(Step::kTriangleWords)) {
-      PackedTriangle(&leaf.at<uint32_t>()).fetch_lanes(leaf.search->stack().last().link.count());
-      next->add(Step::kTriangles, leaf);
-    }
     triangle_tests.run(now->at(Step::kTriangles), now->at(Step::kTopLeaf));
     advance(Step::kTopLeaf);
     advance(Step::kTriangles);
