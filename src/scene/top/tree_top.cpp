@@ -12,34 +12,9 @@ constexpr size_t kMostMembers = UINT16_MAX - TreeLink::kFirstMember;
 // An instance that is a branch pays for unpacking this much of its prototype.
 constexpr size_t kPrototypeBytesPerBranch = 4096;
 
-// The nodes of the world's map that most of the rays open, with all their ancestors.
-std::vector<bool> hot_map_nodes(const SceneMap& map, std::span<const RaySegment> rays, size_t most) {
-  constexpr size_t kLeastRays = 4;
-  std::vector<bool> is_hot(map.nodes().size());
-  std::vector<std::pair<uint32_t, std::vector<RaySegment>>> pending;
-  if (const SceneMap::Tree& world = map.trees()[SceneMap::kWorld]; world.node_count > 0)
-    pending.push_back({world.first_node, {rays.begin(), rays.end()}});
-  for (; most > 0 && !pending.empty(); --most) {
-    const auto [node, through] = std::move(pending.back());
-    pending.pop_back();
-    is_hot[node] = true;
-    std::array<std::vector<RaySegment>, BvhNode::kWidth> by_lane;
-    for (const RaySegment& ray : through) {
-      const SlabRay slab({ray.origin, ray.direction});
-      for (const int lane : Bits(map.cross(node, 0, slab, ray.length).mask()))
-        by_lane[lane].push_back(ray);
-    }
-    for (int lane = 0; lane < BvhNode::kWidth; ++lane) {
-      if (by_lane[lane].size() >= kLeastRays && !map.link(node, lane).is_leaf())
-        pending.emplace_back(map.link(node, lane).index(), std::move(by_lane[lane]));
-    }
-  }
-  return is_hot;
-}
-
-// Adds the largest subtrees of one of the map's trees that are not hot, and have no chosen region.
+// Adds the largest subtrees of one of the map's trees that have no chosen region in them.
 void add_others(const SceneMap& map, const SceneMap::Tree& tree, const std::vector<bool>& is_chosen,
-                const std::vector<bool>& is_hot, std::vector<Branch>& branches) {
+                std::vector<Branch>& branches) {
   std::vector<bool> has_chosen(tree.node_count);
   for (uint32_t index = tree.node_count; index-- > 0;) {
     const uint32_t place = tree.first_node + index;
@@ -49,7 +24,7 @@ void add_others(const SceneMap& map, const SceneMap::Tree& tree, const std::vect
       return link.is_leaf() ? !is_chosen[link.index()]
                             : !has_chosen[link.index() - tree.first_node];
     });
-    has_chosen[index] = is_hot[place] || others != node.lane_mask();
+    has_chosen[index] = others != node.lane_mask();
     if (!has_chosen[index] && index != 0) continue;
     for (const int lane : Bits(others)) {
       const Box box = in_range(node.box(lane));
@@ -123,9 +98,8 @@ TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t mo
   }
   std::ranges::sort(prototypes_, {}, &Prototype::key);
   for (uint32_t tree = 0; tree < map.trees().size(); ++tree) roots_.push_back(root_of(map, tree));
-  const std::vector<bool> is_hot = hot_map_nodes(map, rays, most_leaves / BvhNode::kWidth);
   for (auto& [tree, own] : branches) {
-    add_others(map, map.trees()[tree], is_chosen, is_hot, own);
+    add_others(map, map.trees()[tree], is_chosen, own);
     roots_[tree] = add_tree(std::move(own), tree == SceneMap::kWorld ? rays : rays.first(0));
   }
   nodes_.shrink_to_fit();
