@@ -11,11 +11,15 @@ namespace {
 constexpr double kPriceOfNode = 60;
 // Any visit pays this much towards a top that suits the recent visits better.
 constexpr double kCreditOfVisit = 0.01;
+// One that the top did not foresee pays more, since the view has moved. That is any past this many
+// times its region's share.
+constexpr double kCreditOfSurprise = 0.3;
+constexpr double kSurprising = 2;
 // All counts of visits are halved whenever they add up to this, which also bounds the top's size.
-constexpr uint64_t kMostRecentVisits = 16'000'000;
+constexpr uint64_t kMostRecentVisits = 8'000'000;
 // So many rays are kept, of about the last so many that casters have told of.
 constexpr uint64_t kKeptRays = 1024;
-constexpr uint64_t kRecentRays = 16384;
+constexpr uint64_t kRecentRays = 4096;
 // A region with fewer is left to the map.
 constexpr uint32_t kLeastVisits = 16;
 // The top has one branch for this many recent visits, and a few more for each region.
@@ -69,6 +73,7 @@ void TopKeeper::update(std::span<const RegionVisits> visits, const Traffic& traf
   is_building_ = true;
   std::vector<RegionVisits> candidates = hottest();
   const std::vector<RaySegment> rays = rays_;
+  foresee_recent_visits();
   lock.unlock();
 
   std::ranges::stable_sort(candidates, std::greater(), &RegionVisits::count);
@@ -92,14 +97,24 @@ void TopKeeper::note(std::span<const RegionVisits> visits, const Traffic& traffi
     }
   }
   credit_ += static_cast<double>(traffic.detours);
+  for (const RegionVisits& each : visits) visits_since_ += each.count;
   for (const auto [region, count] : visits) {
-    visits_[region] += count;
+    Visits& own = visits_[region];
+    own.recent += count;
+    own.since += static_cast<float>(count);
     recent_visits_ += count;
-    credit_ += count * kCreditOfVisit;
+    const bool surprises = own.since > kSurprising * own.foreseen * visits_since_;
+    credit_ += count * (surprises ? kCreditOfSurprise : kCreditOfVisit);
   }
   if (recent_visits_ < kMostRecentVisits) return;
-  for (uint32_t& count : visits_) count /= 2;
+  for (Visits& each : visits_) each.recent /= 2;
   recent_visits_ /= 2;
+}
+
+void TopKeeper::foresee_recent_visits() {
+  const auto all = static_cast<float>(max<uint64_t>(recent_visits_, 1));
+  for (Visits& each : visits_) each = {each.recent, static_cast<float>(each.recent) / all};
+  visits_since_ = 0;
 }
 
 // The next top is taken to be as large as the last. A build also goes through the whole map.
@@ -111,7 +126,8 @@ double TopKeeper::price() const {
 std::vector<RegionVisits> TopKeeper::hottest() const {
   std::vector<RegionVisits> found;
   for (uint32_t region = 0; region < visits_.size(); ++region) {
-    if (visits_[region] >= kLeastVisits) found.push_back({region, visits_[region]});
+    if (const uint32_t count = visits_[region].recent; count >= kLeastVisits)
+ found.push_back({region, count});
   }
   return found;
 }

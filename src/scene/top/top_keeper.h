@@ -35,8 +35,15 @@ class TopKeeper {
   void drop();
 
  private:
+  struct Visits {
+    uint32_t recent = 0;
+    float foreseen = 0;  // The region's share of all the recent ones when the top was built.
+    float since = 0;     // Those since then.
+  };
+
   // The mutex must be held for these.
   void note(std::span<const RegionVisits> visits, const Traffic& traffic);
+  void foresee_recent_visits();
   double price() const;
   std::vector<RegionVisits> hottest() const;
 
@@ -44,8 +51,9 @@ class TopKeeper {
 
   mutable std::mutex mutex_;
   std::shared_ptr<const TreeTop> top_;
-  std::vector<uint32_t> visits_;  // Recent ones, for each region.
+  std::vector<Visits> visits_;  // For each region.
   uint64_t recent_visits_ = 0;
+  double visits_since_ = 0;
   std::vector<RaySegment> rays_;  // An even sample of the recent ones.
   uint64_t rays_seen_ = 0;
   double credit_ = 0;  // In detours.

@@ -66,6 +66,13 @@ TEST_F(TopKeepers, SeldomBuildForASteadyView) {
   EXPECT_LT(visit(0, region_count_, 100, 1000), 10);
 }
 
+TEST_F(TopKeepers, SoonBuildForAViewThatMovesAmongTheSameRegions) {
+  visit(0, region_count_, 100, 1000);
+  while (visit(0, region_count_, 100, 1) == 0) continue;
+  EXPECT_EQ(visit(0, region_count_, 100, 20), 0);
+  EXPECT_GT(visit(0, region_count_ / 4, 400, 20), 0);
+}
+
 TEST_F(TopKeepers, KeepTheHottestRegionsWithinAShareOfTheMemory) {
   memory_ = 2 * kMegabyte;
   visit(0, region_count_, 10'000, 100);
