@@ -27,6 +27,7 @@ the commits that it cites.
 | [long-itineraries](long-itineraries.md) † | How does a ray find its place after a hop? | Its cursor says how far it has got, and the receiver skips the map before that. | A farm 1.6 times as fast on overlapping instances |
 | [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
+| [page-proxies](page-proxies.md) | How do 400 workers get the pages of one texture? | Through caches on the relay grid, chosen by a hash. | A cold preview takes 10 s, down from 26 |
 | [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
 | [kept-hits](kept-hits.md) | What is kept between relights? | Each cast's answer, under a hash of its ray. | 1.2 to 1.6 times as fast with every light moved, for 4 to 7% of a new view |
 | [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
@@ -152,6 +153,8 @@ the commits that it cites.
 | [gltf-look](gltf-look.md) | How does a glTF file look right at once? | It gets default lights, and its units pass unchanged. | Within 0.001 of Cycles' mean on one sample scene |
 | [area-lights-in-shots](area-lights-in-shots.md) | Are pbrt's area lights baked? | No: they go in the shot. | Moving one changes 130 KB, against 2.5 MB |
 | [coated-colours](coated-colours.md) | Why was coated orange redder than pbrt's? | pbrt is spectral, so the importer fits a spectrum. | Luminance 1.004 of pbrt's, down from 1.040 |
+| [networks](networks.md) | How does a MaterialX network run at each hit? | As a straight list of steps on single numbers, for eight hits at once. | 1,240 cases agree with MaterialX's GLSL |
+| [primvars](primvars.md) | Where do primvars lie? | In the two sets of uv, or else in a texture that the second points into. | No record grew |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 | [curves](curves.md) | How are hairs stored and hit? | As straight segments with a hit in closed form, under boxes that turn and move with them. | 352 bytes a moving hair; equal noise in 0.34 to 0.39 of Cycles' time |

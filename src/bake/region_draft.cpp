@@ -24,7 +24,9 @@ RegionSurface RegionDraft::surface_of(uint64_t mesh, uint32_t material_number) {
     surface.material = static_cast<uint32_t>(contents.materials.size());
     contents.materials.push_back(
         {material.name, material.object, static_cast<uint32_t>(bindings.size()),
-         static_cast<uint32_t>(material.bindings.size()), material.parameters});
+         static_cast<uint32_t>(material.bindings.size()) - material.network.facts().images,
+         material.parameters,
+         networks_.add(material.network, contents.networks, contents.program_steps)});
     bindings.insert(bindings.end(), material.bindings.begin(), material.bindings.end());
     surface.cut_out =
         material.cut_out ? static_cast<uint32_t>(bindings.size()) : RegionSurface::kOpaque;
@@ -38,9 +40,11 @@ bool RegionDraft::needs_second_uvs() const {
 }
 
 uint64_t RegionDraft::bytes() const {
-  return bytes_of_records(contents) + bytes_of(unpacked.triangles).size() +
-         bytes_of(unpacked.vertices).size() + bytes_of(unpacked.uvs).size() +
-         bytes_of(unpacked.second_uvs).size();
+  // A cell that was cut to make room for a program would only have it on both sides.
+  const size_t free_steps = min(contents.program_steps.size(), 2 * ProgramFacts::kMostValues);
+  return bytes_of_records(contents) - free_steps * sizeof(ProgramStep) +
+         bytes_of(unpacked.triangles).size() + bytes_of(unpacked.vertices).size() +
+         bytes_of(unpacked.uvs).size() + bytes_of(unpacked.second_uvs).size();
 }
 
 void RegionDraft::extend() {

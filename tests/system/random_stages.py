@@ -7,6 +7,7 @@ import numpy
 import random_grooms
 import random_movers
 import random_nests
+import random_networks
 import random_volumes
 from made_scenes import translate
 from random_scenes import RandomScene
@@ -17,6 +18,7 @@ MAKERS = [
     random_grooms.groom,
     random_movers.mover,
     random_volumes.cloud,
+    random_networks.painted,
 ]
 
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "import/primvar_tables.h"
 #include "import/tessellation/cage.h"
 #include "import/usd/textures.h"
 
@@ -11,6 +12,7 @@ class Materials {
   explicit Materials(UdimSink& sink) : sink_(sink) {}
 
   void add(const Record& record);
+  void add_instance_table(const Record& record, const PrimvarTables& tables);
   // The material that a record's field names. Throws BadInput if it has not arrived.
   const CagePart& find(const Json& key) const;
 
@@ -19,13 +21,14 @@ class Materials {
   Rgb bind(const Json& input, TextureTarget target, TextureUse use, Material& material,
            const std::optional<Layer>& cut_out = {});
   void bind(const Layer& layer, TextureTarget target, Material& material);
-  void bind_vertex_colors(const Json& fields, Material& material);
+  void bind_network(const Json& network, Material& material);
   void bind_cut_out(const Json& input, Material& material);
   std::optional<Displacement> read_displacement(const Json& input);
 
   UdimSink& sink_;
   Textures textures_;
   std::map<std::string, CagePart> materials_;
+  std::map<std::string, AssetKey> instance_tables_;
 };
 
 }  // namespace ferry::usd

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cast/computed_presence.h"
 #include "render/cast/cut_outs.h"
 #include "render/cast/hit.h"
 #include "render/cast/object_rules.h"
@@ -64,7 +65,8 @@ inline bool is_sheet(const Region& region, const RegionSurface& surface,
 
 template <typename Kind>
 [[gnu::noinline, gnu::flatten]] bool is_cut_out(const Query& query, const TriangleRay& object_ray,
-                                                const Whereabouts& where, uint32_t primitive) {
+                                                const Whereabouts& where, uint32_t primitive,
+                                                float distance) {
   const Region& region = *where.region;
   const auto& record = Kind::records(region)[primitive];
   const TextureBinding& cut_out = region.bindings[region.surfaces[record.surface].cut_out];
@@ -72,6 +74,10 @@ template <typename Kind>
   if (cut_out.texture != 0) {
     const Vec2f uv = Kind::uv(region, record, object_ray.ray, cut_out.uv_set, *query.traits);
     presence = presence_at(uv, cut_out, where.resident->mask(cut_out.texture));
+  }
+  if (has_computed_presence(region, region.surfaces[record.surface])) [[unlikely]] {
+    presence =
+        computed_presence<Kind>(region, record, object_ray.ray, *query.traits, distance, presence);
   }
   if (presence >= 1) return false;
   // Neighbours must not each have a chance to stop the ray.
@@ -106,7 +112,7 @@ Verdict accept(const Query& query, const TriangleRay& object_ray, const Whereabo
     return Verdict::kPass;
   }
   if (surface.cut_out != RegionSurface::kOpaque &&
-      is_cut_out<Kind>(query, object_ray, where, primitive)) {
+      is_cut_out<Kind>(query, object_ray, where, primitive, distance)) {
     return Verdict::kPass;
   }
   const bool is_dimmed = query.goal == Goal::kAnyHit && is_sheet(region, surface, query.filter);

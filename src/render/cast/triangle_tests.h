@@ -126,7 +126,7 @@ class TriangleTests {
       const RegionSurface& surface = region.surfaces[PackedTriangle(&word).surface()];
       if (surface.cut_out == RegionSurface::kOpaque) continue;
       const TextureBinding& cut_out = region.bindings[surface.cut_out];
-      if (cut_out.texture == 0) continue;
+      if (cut_out.texture == 0 || has_computed_presence(region, surface)) continue;
       masked_[masked] = {leaf.ray, &word, &cut_out, &tree->resident->mask(cut_out.texture)};
       are_sheets[masked] = region.is_sheet(surface);
       places[masked++] = place;

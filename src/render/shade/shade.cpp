@@ -3,6 +3,7 @@
 #include "base/system/activity.h"
 #include "render/shade/collisions.h"
 #include "render/shade/motion_vectors.h"
+#include "render/shade/networks.h"
 #include "render/shade/panes.h"
 #include "render/shade/shade_packets.h"
 #include "render/shade/tangents.h"
@@ -224,7 +225,12 @@ Texturing::Request Shader::request_texels(const Packet& packet, const Surfaces& 
 // Fills in `surfaces_`, and returns the lanes that lacked a texture page.
 Mask Shader::apply_materials(const Packet& packet, const Surfaces& surfaces,
                              Texturing::Request texels) {
-  const Mask lacking = texturing_.apply(texels, packet.live, surfaces, surfaces_);
+  Mask lacking = texturing_.apply(texels, packet.live, surfaces, surfaces_);
+  if (const Mask lanes = packet.live && with_networks(surfaces); any(lanes)) {
+    const RayCones cones = cones_of(frame_, packet, surfaces);
+    lacking = lacking || apply_networks(lanes, {surfaces, packet.ray, cones}, *frame_.scene,
+                                        texturing_, surfaces_);
+  }
   if (!frame_.materials.empty()) {
     for (const int lane : packet.live) {
       const Medium medium =
