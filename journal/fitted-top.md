@@ -44,3 +44,30 @@ Two copies of one program differ by 1 to 2%.
 | Ten times, with three times the branches | 0.82, 0.91 | 0.88, 0.95 | 0.95, 0.98 |
 
 Time falls half as much as the steps do, because the nodes that are spared were those in the first-level cache. To build more often gains too little to tell.
+
+To leave out of the sample the rays that start from a [beam](beams.md) saved another 2% of the caster's time in two patches of `waterfront`, and 6% in one of `market`.
+To open into the top the nodes of the map that the rays cross (4bd012eb) saved no steps, and cost up to 13%.
+
+## When the view moves
+
+**The wrong guess** was that the old rule for building would do. It waits for rays to go by the map, and a patch that moves among regions which the top already has sends none there.
+A ray then took 21.4 steps, where a fresh top gave 14.9. So a visit beyond twice its region's share at the last build now pays 30 times as much, and the keeper forgets sooner.
+
+| 1.3 million paths of a second patch: time in the caster, and in all | Waterfront | Market | Aerial |
+|---|---|---|---|
+| Every visit pays ten times as much | 0.90, 0.96 | 0.96, 1.00 | 1.03, 1.03 |
+| An unforeseen one pays 30 times as much, and rays are kept a quarter as long | 0.83, 0.94 | 0.91, 0.95 | 0.88, 0.98 |
+| **The same, and visits half as long** | 0.84, 0.94 | 0.87, 0.93 | 0.87, 0.95 |
+| That with 100 times | 0.83, 0.99 | 0.95, 0.99 | 0.85, 1.02 |
+
+## All together
+
+With [beams](beams.md) and [leaner steps](leaner-steps.md), over 1.2 million paths from cold. One run each, under a load of 90 on 32 cores.
+
+| | Waterfront: a patch, all over | Market: a patch, all over | Aerial, a patch | Kitchen | Hall | Forest |
+|---|---|---|---|---|---|---|
+| ns a ray at 102263c7 | 556, 775 | 750, 702 | 1,071 | 254 | 434 | 1,777 |
+| The time now, over that | 0.70, 0.80 | 0.82, 0.82 | 0.80 | 0.93 | 0.94 | 0.95 |
+| The same without AVX-512 | 0.70, 0.82 | 0.81, 0.83 | 0.80 | 0.94 | 0.95 | 0.96 |
+
+That takes 8 to 16% off a path in the harbor, and 3 to 5% elsewhere. So the harbor has won back about what [one tree](one-tree.md) cost it, and the kitchen and the hall have not.

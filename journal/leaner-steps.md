@@ -36,5 +36,8 @@ Time in the caster, over that of the code before it.
 | 128 rays at once | 0.94 | | 1.06 | |
 | Fused multiply-adds in the edge test's filter | | 1.00 | 1.00 | 1.01 |
 
+To prefetch the regions' records side by side (8f1ee281) saved 2 to 8% on small pages, in `market`, the hall and the forest, and lost up to 4% on huge ones.
+The waits at the prefetches halved and the time stayed, so the guess from the figures above was wrong.
+
 Huge pages for the top went again: a fresh one costs milliseconds, at every build. The figures of fitted-top.md include them.
 On nodes in the cache, to cross and to push in two passes took 7.2 ns for 6.4, and AVX-512's compress 6.2.

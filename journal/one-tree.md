@@ -3,6 +3,8 @@
 **Decision.** One caster takes every ray, new or forwarded, through one tree: a top or the map, and under that the regions' own nodes and packed leaves.
 A region that is not in memory is a leaf. It replaces the merged copy and the itinerary. **Date:** 2027-01-08. **Status:** in use.
 
+**Since this was written,** the top is [fitted to the rays](fitted-top.md), and camera rays go in [beams](beams.md).
+
 ## The problem
 
 There were two casters. The fast one needed a [copy](merged-tree.md) of 51 to 61 bytes a triangle, which took 11 of the 13 ms that a megabyte of replica cost.
