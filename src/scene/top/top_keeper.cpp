@@ -127,7 +127,7 @@ std::vector<RegionVisits> TopKeeper::hottest() const {
   std::vector<RegionVisits> found;
   for (uint32_t region = 0; region < visits_.size(); ++region) {
     if (const uint32_t count = visits_[region].recent; count >= kLeastVisits)
- found.push_back({region, count});
+      found.push_back({region, count});
   }
   return found;
 }
