@@ -18,6 +18,7 @@ class EnvironmentMap {
   LightSamples sample(const Receivers& receivers, WideVec2 u) const;
   Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
   Doubles irradiance_guess(const Receivers& receivers) const;
+  Rgb middle_radiance() const { return in_lane(filtered({0.5f, 0.5f}), 0); }
 
   // The image is not counted.
   size_t resident_bytes() const;
