@@ -39,7 +39,7 @@ struct Frame {
   // When all the rays of a sample are cast, as in geometry/motion.h.
   float time_of(RayKey key) const {
     const auto [opens, closes] = shot.shutter_range;
-    const double share = sampler_of(key).draw(kShutterNumbers)[0];
+    const double share = sampler_of(key).draw_last(kShutterNumbers);
     return min(to_float(blend(opens, closes, share)), kOneMinusEpsilon);
   }
   float time_for_lights(RayKey key) const { return lights.move() ? time_of(key) : 0; }

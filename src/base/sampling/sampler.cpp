@@ -65,7 +65,8 @@ Word permute_upward(Word x, Word key) {
   return x ^ x * 0x1ce4e5baU;
 }
 
-Floats scrambled(Words reversed_point, Words key) {
+template <typename Word>
+auto scrambled(Word reversed_point, Word key) {
   return to_float(reverse_bits(permute_upward(reversed_point, key)) >> 8) * 0x1p-24f;
 }
 
@@ -120,6 +121,12 @@ std::array<float, 4> Sampler::draw(uint32_t group) const {
       scrambled(Words(_mm256_cvtepu16_epi32(_mm_cvtsi64_si128(static_cast<int64_t>(point)))),
                 key_of<Words>(pixel_key_, group, Words(Words::Native{0, 1, 2, 3})));
   return {u[0], u[1], u[2], u[3]};
+}
+
+[[gnu::flatten]] float Sampler::draw_last(uint32_t group) const {
+  const uint64_t point =
+      reversed_point(permute_upward(reversed_sample_, key_of(pixel_key_, group, kOrderKey)));
+  return scrambled(static_cast<uint32_t>(point >> 3 * kIndexBits), key_of(pixel_key_, group, 3U));
 }
 
 WideSampler::WideSampler(uint64_t seed, Words pixel_x, Words pixel_y, Words sample)

@@ -19,6 +19,7 @@ class Sampler {
   // Four numbers in [0, 1), stratified together over a pixel's samples, the first two best of all.
   // Different groups are independent of each other.
   std::array<float, 4> draw(uint32_t group) const;
+  float draw_last(uint32_t group) const;  // The fourth of those.
 
  private:
   uint32_t pixel_key_;

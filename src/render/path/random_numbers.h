@@ -7,9 +7,11 @@
 namespace ferry {
 
 inline constexpr uint32_t kCameraNumbers = 0;
-inline constexpr uint32_t kShutterNumbers = 1024;
 
 inline constexpr uint32_t kLightNumbers = 1;
+// The time is the last of the first vertex's numbers for its light, so it is stratified together
+// with the choice of that. The choice takes from it only what lies beyond its first 24 bits.
+inline constexpr uint32_t kShutterNumbers = kLightNumbers;
 inline constexpr uint32_t kBsdfNumbers = 2;
 inline constexpr uint32_t kMediumPlaceNumbers = 1025;
 inline constexpr uint32_t kMediumLightNumbers = 1026;
