@@ -83,7 +83,9 @@ void Survey::bound_nests() {
       double area = 0;
     } all;
     nests_.for_each_run(key, [&](std::span<const UnplacedInstance> run) {
-      Sum sum;
+      std::unique_lock lock(mutex_);
+      Sum sum{.envelope = all.envelope};  // Most members are then seen to add nothing to it.
+      lock.unlock();
       for (const UnplacedInstance& member : run) {
         const auto inner = crossings.find(member.prototype);
         const double weight = (1 + (inner != crossings.end() ? inner->second : 0)) /
@@ -95,7 +97,7 @@ void Survey::bound_nests() {
           sum.area += area_of(instance.bounds) * weight;
         });
       }
-      const std::lock_guard lock(mutex_);
+      lock.lock();
       all.bounds.add(sum.bounds);
       all.envelope.add(sum.envelope);
       all.members += sum.members;

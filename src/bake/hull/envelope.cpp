@@ -27,21 +27,24 @@ double Envelope::reach_along(Vec3d direction) const {
   return size * blend(blend(at[0], at[1], across), blend(at[kSide], at[kSide + 1], across), down);
 }
 
-void Envelope::add(const Box& box) {
-  for (int point = 0; double& reach : reaches_) {
-    const Vec3d direction = direction_of(point++);
-    const auto [x, y, z] = max(direction * to_double(box.lower), direction * to_double(box.upper));
-    reach = max(reach, x + y + z);
-  }
-}
-
 void Envelope::add(const Instance& member, const Envelope* inner) {
-  if (inner == nullptr) return add(member.bounds);
+  static const auto directions = [] {
+    std::array<Vec3d, kPoints> all;
+    for (int point = 0; point < kPoints; ++point) all[point] = direction_of(point);
+    return all;
+  }();
   const Transform to_nest = member.pose.to_world(member.excess);
-  for (int point = 0; double& reach : reaches_) {
-    const Vec3d direction = direction_of(point++);
-    reach = max(reach, dot(to_nest.translation, direction) +
-                           inner->reach_along(to_nest.linear.transposed_times(direction)));
+  const Vec3d lower = to_double(member.bounds.lower);
+  const Vec3d upper = to_double(member.bounds.upper);
+  for (int point = 0; point < kPoints; ++point) {
+    const Vec3d direction = directions[point];
+    const auto [x, y, z] = max(direction * lower, direction * upper);
+    double reach = x + y + z;
+    if (inner != nullptr && reach > reaches_[point]) {
+      reach = min(reach, dot(to_nest.translation, direction) +
+                             inner->reach_along(to_nest.linear.transposed_times(direction)));
+    }
+    reaches_[point] = max(reaches_[point], reach);
   }
 }
 

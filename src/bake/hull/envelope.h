@@ -13,9 +13,11 @@ class Envelope {
  public:
   Envelope() { reaches_.fill(-kInfinity); }
 
-  // `inner` is that of the member's prototype, if that is a nest.
+  // `inner` is that of the member's prototype, if that is a nest. One that moves adds its box.
   void add(const Instance& member, const Envelope* inner);
-  void add(const MovingInstance& member, const Envelope*) { add(member.bounds); }
+  void add(const MovingInstance& member, const Envelope*) {
+    add(static_cast<const Instance&>(member), nullptr);
+  }
   void add(const Envelope& other);
 
   // These give an instance of the nest the bounds that this allows.
@@ -24,13 +26,13 @@ class Envelope {
 
  private:
   static constexpr int kSide = 5;
+  static constexpr int kPoints = 6 * kSide * kSide;
 
   static Vec3d direction_of(int point);
-  void add(const Box& box);
   double reach_along(Vec3d direction) const;
   MovingBox bounds_along(const Course::Leg& leg, const Box& object_bounds) const;
 
-  std::array<double, size_t{6} * kSide * kSide> reaches_;
+  std::array<double, kPoints> reaches_;
 };
 
 }  // namespace ferry

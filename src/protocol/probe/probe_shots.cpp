@@ -148,6 +148,7 @@ Shot misty(Shot shot) {
     light.motion = {{{0.2, 0, 0.1}}, {{0, 0.3, 0}, Transform::rotate(40, {1, 1, 0}).linear}};
   shot.fog = {0.1, Rgb::gray(0.9f), 0.5f, 0.5, 2, {0.1, 1, 0}};
   shot.materials = {{.name = "*",
+                     .values = {{"transmission_weight", 0.5f}},
                      .transmission_color = Rgb{0.3f, 0.6f, 0.9f},
                      .transmission_depth = 0.8f,
                      .volume_density = 8,

@@ -67,6 +67,7 @@ TEST(WideSampler, EachLaneIsASampler) {
     for (int i = 0; i < kLaneCount; ++i) {
       ASSERT_EQ(Sampler(seed, x[i], y[i], sample[i]).draw(group[i]),
                 (Point{u[0][i], u[1][i], u[2][i], u[3][i]}));
+      ASSERT_EQ(Sampler(seed, x[i], y[i], sample[i]).draw_last(group[i]), u[3][i]);
     }
   }
 }

@@ -16,6 +16,7 @@ WALL = (
     prim("Plane", "wall", at(0, 0, -4.5), "double width = 30\ndouble length = 30", bound("/matte"), metadata=BINDS),
     glowing("bright", (20, 20, 20)),
 )
+MATTE = [{"name": "*", "base_color": 1, "specular_weight": 0}]
 TILT = moved("{1: -120, 3: 120}", "rotateY", "float")
 
 
@@ -33,6 +34,22 @@ def carried(*prims, course=TILT):
     return prim(
         "Xform", "cart", moved(SLIDE), prim("Xform", "post", at(0, 0, -3.5), prim("Xform", "head", course, *prims))
     )
+
+
+class Noise(MotionTest):
+    def test_a_blur_stays_smooth_under_two_lights(self):
+        self.image("grey.exr", [[(0.5, 0.5, 0.5)]])
+        stage = self.layer("stage.usda", camera("double shutter:open = -0.25", "double shutter:close = 0.25"), card(1, moved(SLIDE)))
+
+        def noise(*lights):
+            one, other = (self.render(stage, "--time", 2, lights=lights, spp=64, seed=seed, materials=MATTE).rgb for seed in (1, 2))
+            return ((one - other) ** 2).mean()
+
+        sun, sky = {"type": "distant", "direction": [0, 0, -1]}, {"type": "environment", "image": "grey.exr"}
+        alone = noise(sun | {"irradiance": 3})
+        # Times that ignore the choice of a light give 37 and 27.
+        self.assertLess(noise(sun | {"irradiance": [3, 0, 0]}, sun | {"irradiance": [0, 3, 3]}) / alone, 10)
+        self.assertLess(noise(sun | {"irradiance": 3}, sky) / alone, 3)
 
 
 class MovingLight(MotionTest):
