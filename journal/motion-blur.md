@@ -50,5 +50,20 @@ CPU seconds of one thread for 128 × 128 × 64 paths under a dome, the better of
 twice the vertices. So a cast that culls as well as a still one costs up to twice as much. Every row is within that.
 
 `bench/equal_noise.py motion` sets a fan, a flying head and a waving flag beside Cycles 4.5. The means are within 0.1% in red and green and
-0.7% in blue. The pictures differ by 0.0107 RMS, where their noise alone gives 0.0093. Ferry's variance for each sample is 2.9 times Cycles' there,
-and 1.9 times with the shutter closed. Time is stratified by itself, and not together with the choice of a light, which may be the rest.
+0.7% in blue. The pictures differ by 0.0107 RMS, where their noise alone gives 0.0093.
+
+## Noise
+
+Ferry's variance for each sample was 2.9 times Cycles' there. A sample is what the time shows, times the light that was chosen, and the two were stratified apart. At 64 samples:
+
+| | Relative variance |
+|---|---|
+| Cycles | 0.039 |
+| Time stratified by itself | 0.113 |
+| Together with the place in the pixel. **This was the wrong guess** | 0.110 |
+| **Together with the first choice of a light** | 0.065 |
+| And Blender's sky, an image of one colour, taken for a plain sky. Alone that gives 0.105 | 0.064 |
+| **And [a plain sky left mostly to a surface's own rays](light-tree.md#a-plain-sky)** | 0.043 |
+| With no sample for the sky at all | 0.038 |
+
+The choice of a light takes its bits after the 24th from the number that is now the time. That ties them only for an emitter whose chance is near 2⁻²⁴.

@@ -32,3 +32,24 @@ Leaves on branches on trees, 100 of each, turned at random. The larger forest ha
 | 10⁶ leaves | 21 KB | 42 KB | 0.6 s |
 | 10¹¹ leaves | 52 KB | 117 KB | 0.7 s |
 | 10¹¹ leaves, whose leaves and branches move | 58 KB | 150 KB | 0.6 s |
+| 10¹² cubes, by six levels of native instances | | 67 KB | 0.8 s |
+
+A nest of 1.7 million trees takes 196 MB, and 11 CPU seconds to bake. Eight workers of 128 MB gave one process's bits, and did so again with one of them killed.
+
+## Tracing is slower than in the flat scene
+
+CPU seconds for 480 × 270 × 8 paths, one run each on a busy machine. The flat million takes about 3.2.
+
+| Bounds of an instance of a nest | 10⁶ leaves | 10¹¹ | 10¹¹, moving |
+|---|---|---|---|
+| Its box, turned | 8.9 | 13.9 | 16.3 |
+| **Its envelope** (`bake/hull/envelope.h`) | 5.5 | 10.3 | 14.2 |
+
+A turned box of a round thing is half as wide again, so rays entered twice the branches that they had to. The pictures are equal bit for bit. What is left is the cost of entering an instance,
+which was two fifths of the time. A moving member adds its whole box to the envelope, and gains less. Filling the envelope took half of a large bake, until members whose boxes add nothing were passed over.
+
+## Wrong guesses
+
+- **That the translator already read each prototype once.** It did, but it first walked every copy of nested native instances: to look for payloads, old rigs and variants, and inside USD's own `FindLoadable`.
+  Six levels of 100 never ended. Point instancers hid that. Those walks now enter a prototype once, and a collection's binding makes an instance be read afresh only if it names something inside.
+  Every copy is still walked under a `SkelRoot`, and under a binding to a collection that is an expression or that reaches inside at each level.

@@ -85,6 +85,20 @@ class Cost(NestTest):
                 image = self.render(stage, transparent_sky=True, bounces=0, spp=64)
                 self.assertAlmostEqual(image["A"].mean(), (35 / 36) ** levels, delta=0.002)
 
+    def test_native_instances_are_read_once_for_each_prototype(self):
+        seasons = 'variantSet "season" = {\n"summer" {\n}\n"winter" {\n}\n}'
+        painted = "rel collection:all:includes = </forest>\nrel material:binding:collection:all = [</forest.collection:all>, </red>]"
+        for arc in "references", "payload":
+            self.layer("0.usda", prim("Xform", "level", prim("Cube", "leaf")))
+            for level in range(1, 8):
+                inner = f"instanceable = true\n{arc} = @{level - 1}.usda@</level>"
+                copies = [posed(f"copy_{i}", translate=place, scale=(0.15,) * 3, metadata=inner) for i, place in enumerate(GRID)]
+                self.layer(f"{level}.usda", prim("Xform", "level", *copies))
+            whole = 'references = @7.usda@</level>\nvariantSets = "season"\nprepend apiSchemas = ["MaterialBindingAPI", "CollectionAPI:all"]'
+            forest = posed("forest", seasons, painted, translate={0: (0, 0, 0), 1: (1, 0, 0)}, metadata=whole)
+            info = self.info(self.layer("stage.usda", forest, material("red", "UsdPreviewSurface")), "--variant", "season=winter")
+            self.assertEqual((info["instances"], info["instanced_triangles"]), (7 * 36, 12 * 36**7))
+
     def test_leaves_that_floats_could_not_place_keep_their_shapes_and_their_light(self):
         side = 6**7 * 4
         leaf = square("leaf", 0.25, 0.25, colored((0.5, 0.5, 0.5)), size=0.5)

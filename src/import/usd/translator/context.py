@@ -6,8 +6,8 @@ from typing import Any
 import numpy
 from pxr import Usd, UsdGeom, UsdLux
 
+from composition.distinct import distinct_prims
 from composition.samples import SHAPING, value_near
-from composition.stage import ACTIVE_PRIMS
 from shutter import Shutter
 
 
@@ -66,16 +66,8 @@ class Context:
 
     def note_lights_under(self, prim):
         """Of a prim that is hidden now, and may show at another frame."""
-        roots = [prim] if prim else []
-        while roots and not self.has_lighting:
-            prims = iter(Usd.PrimRange(roots.pop(), ACTIVE_PRIMS))
-            for each in prims:
-                self.has_lighting = self.has_lighting or each.HasAPI(UsdLux.LightAPI)
-                if each.IsInstance():
-                    prims.PruneChildren()
-                    if (prototype := each.GetPrototype()).GetPath() not in self._searched_for_lights:
-                        self._searched_for_lights.add(prototype.GetPath())
-                        roots.append(prototype)
+        if prim and not self.has_lighting:
+            self.has_lighting = any(each.HasAPI(UsdLux.LightAPI) for each in distinct_prims(prim, self._searched_for_lights))
 
     def cannot_read(self, prim: Usd.Prim, reason: str, kind: str = "geometry") -> None:
         self.unsupported(prim, kind, f"{reason}, so it is left out")

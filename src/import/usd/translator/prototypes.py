@@ -8,6 +8,7 @@ from collections.abc import Iterable
 import numpy
 from pxr import Sdf, UsdGeom, UsdLux, UsdSkel
 
+from composition.bindings import CollectionReach
 from composition.identity import identity_of
 from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
@@ -92,6 +93,7 @@ class SceneWriter:
         self._last_read = {}  # By identity and inherited binding.
         self._known = {}  # By those, and the values of the primvars that it read.
         self._identities = {}
+        self._collections = CollectionReach()
         self._particular = set()  # The roots of the prototypes that depend on more than their traits.
         self._light_shapes = itertools.count()
         self.world = Space(None)
@@ -273,7 +275,8 @@ class SceneWriter:
             return digest([primvar and primvar.values[0] for primvar in found])
 
         # A collection can bind a material to any prim of any one instance.
-        if (entries := self._last_read.get(traits)) and not scope.binds_collections:
+        is_divided = scope.binds_collections and self._collections.divides(root)
+        if (entries := self._last_read.get(traits)) is not None and not is_divided:
             if known := self._known.get((traits, entries, values_of(entries))):
                 return known
         inner = dataclasses.replace(
@@ -296,7 +299,7 @@ class SceneWriter:
                 self._write(item, self._prototypes[key])
         self._prototypes[key].primvars |= {name for name, is_for_material in log if is_for_material}
         unshared = (self._particular, self._context.stage.instances_in_use)
-        if not scope.binds_collections and not any(root.GetPath() in roots for roots in unshared):
+        if not is_divided and not any(root.GetPath() in roots for roots in unshared):
             entries = self._last_read[traits] = frozenset(log)
             self._known[traits, entries, values_of(entries)] = self._prototypes[key]
         return self._prototypes[key]

@@ -8,7 +8,7 @@ import re
 
 from pxr import Sdf, Usd, UsdGeom
 
-from composition.stage import ACTIVE_PRIMS
+from composition.distinct import distinct_prims
 
 WORD = re.compile(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+")
 DRAWING_WORDS = set(
@@ -89,7 +89,7 @@ def loses_transform(prim):
 
 
 def _holds_imageables(prim):
-    return any(inner.IsA(UsdGeom.Imageable) for inner in Usd.PrimRange(prim, ACTIVE_PRIMS))
+    return any(inner.IsA(UsdGeom.Imageable) for inner in distinct_prims(prim))
 
 
 def procedural_of(prim):

@@ -6,6 +6,7 @@ import re
 from pxr import Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.clips import missing_clip
+from composition.distinct import ACTIVE_PRIMS, distinct_prims
 from composition.file_names import FileNames
 from composition.lost_layers import LostLayers
 from composition.materialx_layers import MaterialXLayers
@@ -33,7 +34,6 @@ FATAL_ERRORS = {
 LOST_CLIP = re.compile("Unable to open clip layer")
 FAULT_OF_CLIPS = re.compile("clip layer|clip manifest|Invalid clips")
 SMALLEST_BATCH, LARGEST_BATCH = 16, 1024
-ACTIVE_PRIMS = Usd.TraverseInstanceProxies(Usd.PrimIsActive)
 
 
 def _asset_of(instance):
@@ -102,12 +102,12 @@ class Stage:
         shared = prim.GetPrototype().GetPath() if prim.IsInstance() else None
         if prim.IsLoaded() and shared in self._complete_prototypes:
             return prim
-        if not prim.IsLoaded() or not all(inner.IsLoaded() for inner in Usd.PrimRange(prim, ACTIVE_PRIMS)):
+        if not prim.IsLoaded() or not all(inner.IsLoaded() for inner in distinct_prims(prim)):
             prim = self._load([prim.GetPath(), *self._later_copies_of(prim)], Usd.LoadWithDescendants)
         elif shared:
             self._complete_prototypes.add(shared)
         path = prim.GetPath()
-        apply_missing_skel_bindings(Usd.PrimRange(prim, ACTIVE_PRIMS))
+        apply_missing_skel_bindings(distinct_prims(prim))
         return self.usd.GetPrimAtPath(path)
 
     def find(self, path, needed_by=None):

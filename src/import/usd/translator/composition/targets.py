@@ -4,7 +4,7 @@ import re
 
 from pxr import Sdf, Usd
 
-from composition.stage import ACTIVE_PRIMS
+from composition.distinct import ACTIVE_PRIMS
 
 # In a membership expression, as in "%/World:heroes", or "%:heroes" on the same prim.
 NAMED_COLLECTION = re.compile(r"%([^\s:()]*):([\w:]+)")

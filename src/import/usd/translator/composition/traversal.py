@@ -6,7 +6,8 @@ import functools
 import numpy
 from pxr import Gf, Sdf, UsdGeom, UsdShade, UsdSkel
 
-from composition.stage import ACTIVE_PRIMS, UnreadablePayload
+from composition.distinct import ACTIVE_PRIMS
+from composition.stage import UnreadablePayload
 from composition.targets import load_bindings, load_rig
 from composition.turns import to_parent
 from shot.visibility import Visibility

@@ -5,6 +5,7 @@ import re
 
 from pxr import Usd
 
+from composition.distinct import ACTIVE_PRIMS
 from stream import StageError
 
 WITH_PRIM = re.compile(r"(?P<prim>/[^{]+)\{(?P<name>[^=]+)=(?P<variant>[^}]+)\}")
@@ -37,14 +38,18 @@ class VariantChoices:
         if not self._choices:
             return
         stage = root.GetStage()
-        active = Usd.TraverseInstanceProxies(Usd.PrimIsActive)
-        paths = [root.GetPath()]
+        paths, seen = [root.GetPath()], set()
         while paths:
             path = paths.pop()
             # A variant may bring further variant sets, or other children.
             while self._change(stage.GetPrimAtPath(path), stream):
                 pass
-            paths += [child.GetPath() for child in stage.GetPrimAtPath(path).GetFilteredChildren(active)]
+            prim = stage.GetPrimAtPath(path)
+            if prim.IsInstance() and not any((choice.prim or "").startswith(f"{path}/") for choice in self._choices):
+                if prim.GetPrototype().GetPath() in seen:
+                    continue
+                seen.add(prim.GetPrototype().GetPath())
+            paths += [child.GetPath() for child in prim.GetFilteredChildren(ACTIVE_PRIMS)]
 
     def check_all_were_found(self):
         for choice in self._choices:

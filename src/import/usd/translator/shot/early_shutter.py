@@ -4,6 +4,7 @@ import os
 
 from pxr import UsdGeom
 
+from composition.distinct import distinct_prims
 from composition.stage import Stage
 from composition.traversal import Scope, Traversal
 from context import Context
@@ -37,7 +38,7 @@ class EarlyShutter:
     def _look_ahead(self) -> Shutter:
         """On a stage of its own, so that nothing is unloaded under the walk that asks."""
         request = self._context.request
-        if not self._context.stage.usd.FindLoadable():
+        if not any(prim.HasPayload() for prim in distinct_prims(self._context.stage.usd.GetPseudoRoot())):
             return self._framing.shutter()
         with open(os.devnull, "wb") as nowhere:
             stream = Stream(nowhere)
