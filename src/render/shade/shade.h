@@ -2,11 +2,10 @@
 
 #include "render/shade/kept_surfaces.h"
 #include "render/shade/light_meeting.h"
+#include "render/shade/path_starts.h"
 
-// The stages that start a path and carry it on. Each is a pure function of the frame and the ray.
+// The stages that carry a path on. Each is a pure function of the frame and the ray.
 namespace ferry {
-
-PathRay start_path(const Frame& frame, RayKey key);
 
 // Shades eight landings of a kind at once, so it is best given hundreds. What comes of each does
 // not depend on the others. Each thread has its own.
@@ -37,7 +36,10 @@ class Shader {
     kStageCount,
   };
 
-  Stage classify(Landing& landing) const;
+  struct Hits;
+  struct SurfaceHits;
+
+  Stage classify(Landing& landing, bool meets_a_light) const;
   template <typename Shade>
   void through_media(Packet& packet, Shade shade_landings);
   void shade_free_steps(std::span<Landing*> landings) const;
@@ -46,15 +48,15 @@ class Shader {
   Mask come_out(const Packet& packet, Mask lanes, const Surfaces& surfaces);
   void shade_sky(const Packet& packet);
   void shade_shot_lights(Packet& packet);
-  template <typename Shade>
+  template <typename Prepared, typename Shade>
   void in_packets(std::span<Landing*> landings, VertexKind kind, Shade shade_packet);
-  template <typename Shade>
-  void with_primitives(std::span<Landing* const> batch, VertexKind kind, Shade shade_packet);
-  Mask apply_materials(const Packet& packet, const Surfaces& surfaces);
+  void find_primitives(std::span<Landing* const> batch);
+  Texturing::Request request_texels(const Packet& packet, const Surfaces& surfaces);
+  Mask apply_materials(const Packet& packet, const Surfaces& surfaces, Texturing::Request texels);
   void finish_extras(const Packet& packet, const Surfaces& surfaces,
                      PerLane<SurfaceExtras>& extras);
-  void dim_shadows(const Packet& packet, const PerLane<HitPrimitive>& primitives);
-  void shade_primitives(Packet& packet, const PerLane<HitPrimitive>& primitives);
+  void dim_shadows(const SurfaceHits& hits);
+  void shade_primitives(SurfaceHits& hits);
   void relight(Packet& packet, const PerLane<const uint8_t*>& kept);
   void shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks);
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
@@ -71,6 +73,7 @@ class Shader {
   ShadingSource& source_;
   Texturing texturing_;
   LightMeeting meeting_{frame_, source_, texturing_};
+  std::array<PerLane<HitPrimitive>, kPacketsAtOnce> primitives_;
   TexturedSurfaces surfaces_;
   KeptSurfaces* kept_ = nullptr;
   bool samples_bsdfs_ = true;
