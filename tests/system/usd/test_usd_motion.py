@@ -165,7 +165,7 @@ class MotionTest(CameraTest):
         )
 
     def picture(self, stage, *options, **shot):
-        return super().picture(stage, "--threads", 1, *options, **{"spp": 64} | shot)
+        return super().picture(stage, "--threads", 1, *options, **{"spp": 128} | shot)
 
 
 class Coverage(MotionTest):
