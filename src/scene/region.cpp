@@ -1,6 +1,7 @@
 #include "scene/region.h"
 
 #include <algorithm>
+#include <map>
 
 #include "base/formats.h"
 #include "scene/primitives/triangle_packing.h"
@@ -27,10 +28,13 @@ void for_each_section(auto& region, auto visit) {
   CurveView::for_each_section(region.curves, visit);
   MotionArrays<ViewedArray>::for_each_section(region.motion, visit);
   visit(region.brick_nodes);
+  visit(region.macrocells);
   visit(region.bricks);
   visit(region.volume_looks);
   visit(region.brick_values);
   visit(region.brick_tints);
+  visit(region.networks);
+  visit(region.program_steps);
 }
 
 void read_sections(SectionReader& reader, RegionView& region) {
@@ -54,14 +58,45 @@ void check_bindings(const Region& region, const SectionReader& reader) {
   }
 }
 
+void check_networks(const Region& region, const SectionReader& reader) {
+  std::map<StepRange, std::optional<ProgramFacts>> known;
+  const auto facts_of = [&](StepRange steps) {
+    if (!known.contains(steps)) known[steps] = steps.facts_among(region.program_steps);
+    return known[steps];
+  };
+  for (const RegionMaterial& material : region.materials) {
+    if (material.network == 0) continue;
+    reader.require(region.is_extended() && material.network <= region.networks.size(),
+                   "a material refers to a network that is not there");
+    const RegionNetwork& network = region.networks[material.network - 1];
+    const std::optional<ProgramFacts> facts = facts_of(network.program);
+    const size_t first_image = size_t{material.first_binding} + material.binding_count;
+    reader.require(
+        facts && facts_of(network.cut_out) && first_image + facts->images <= region.bindings.size(),
+        "a shading network makes no sense");
+  }
+}
+
 void check_bricks(const Region& region, const SectionReader& reader) {
   const auto is_sound = [&](const RegionBrick& brick) {
     return brick.is_sound() && brick.surface < region.surfaces.size() &&
-           brick.look < region.volume_looks.size() &&
+           brick.macrocell < region.macrocells.size() &&
            (brick.values == RegionBrick::kNone || brick.values < region.brick_values.size()) &&
            (brick.tints == RegionBrick::kNone || brick.tints < region.brick_tints.size());
   };
-  reader.require(is_sound_bvh(region.brick_nodes, region.bricks.size()) &&
+  const auto is_sound_macrocell = [&](const RegionMacrocell& cell) {
+    for (int x = 0; x < kMacrocellSide; ++x) {
+      if (size_t{cell.first_brick[x]} + std::popcount(cell.has_brick[x]) > region.bricks.size())
+        return false;
+    }
+    return is_finite(cell.lower) &&
+           BrickExtent{{}, cell.brick_size, cell.least, cell.most}.is_sound() &&
+           max(std::ranges::max(cell.last_layer[0]), std::ranges::max(cell.last_layer[1])) <
+               kMacrocellSide &&
+           cell.surface < region.surfaces.size() && cell.look < region.volume_looks.size();
+  };
+  reader.require(is_sound_bvh(region.brick_nodes, region.macrocells.size()) &&
+                     std::ranges::all_of(region.macrocells, is_sound_macrocell) &&
                      std::ranges::all_of(region.bricks, is_sound) &&
                      std::ranges::all_of(region.volume_looks, &VolumeLook::is_sound),
                  "a volume makes no sense");
@@ -89,6 +124,7 @@ void check(const Region& region, const SectionReader& reader) {
           region.excesses.size() == region.instances.size() + region.cut_instances.size(),
       "its instances and their excesses differ in number");
   check_bindings(region, reader);
+  check_networks(region, reader);
   check_bricks(region, reader);
   check_curves(region.curves, region.surfaces.size(), reader);
   check_motion(region, reader);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/sampling/random.h"
+#include "protocol/probe/probe_network.h"
 #include "protocol/probe/probe_shots.h"
 #include "scene/image_blob.h"
 #include "shading/material/parameter_table.h"
@@ -166,6 +167,12 @@ std::vector<Material> probe_materials() {
         .anisotropy = 0.8f,
         .anisotropy_model = AnisotropyModel::kGltf,
         .coat_color = kAmber}},
+      {"marble",
+       {.coat_weight = 1},
+       {bind(kData, kNetwork), {.target = kAlpha}},
+       {},
+       {},
+       probe_network()},
       fur(),
       patchwork(),
       {"clay",
@@ -210,13 +217,14 @@ Mesh tuft(CurveForm form, uint32_t keys, const Material& material) {
   return {.material = std::make_shared<Material>(material), .strands = std::move(strands)};
 }
 
-// One brick of thin, coloured smoke about the stones.
+// Two bricks of thin, coloured smoke about the stones.
 Mesh haze(const VolumeLook& look) {
   Random random(3);
   std::vector<Rgb> field(BrickValues::kCount);
   for (Rgb& value : field) value = {random.uniform(), random.uniform(), random.uniform()};
   Mesh mesh{.material = std::make_shared<Material>(Material{"floor"}), .voxels = {look}};
   mesh.voxels.add({0, -6, -4}, field);
+  mesh.voxels.add({0, -6, -12}, std::array{0.3f});
   return mesh;
 }
 

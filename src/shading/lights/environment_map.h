@@ -19,6 +19,8 @@ class EnvironmentMap {
   Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
   Doubles irradiance_guess(const Receivers& receivers) const;
   Rgb middle_radiance() const { return in_lane(filtered({0.5f, 0.5f}), 0); }
+  // Of its light, what lies above twice the mean brightness. An even hemisphere has none.
+  double uneven_share() const { return uneven_share_; }
 
   // The image is not counted.
   size_t resident_bytes() const;
@@ -44,6 +46,7 @@ class EnvironmentMap {
   // The integrals over the sphere of brightness, and of brightness times direction.
   double total_ = 0;
   Vec3d moment_;
+  double uneven_share_ = 0;
 };
 
 }  // namespace ferry

@@ -7,10 +7,11 @@ import numpy
 from pxr import Sdf, Usd, UsdGeom
 
 from shading.color_spaces import space_of, to_rec709
-from shading.nodes import DEFAULT_UV
+from shading.library.geometry import DEFAULT_UV
 from shading.values import lanes
 
 UV_FIELDS = ("uvs", "second_uvs")  # Of a record.
+OF_INSTANCES = "instance"  # The interpolation of a primvar that is in a table: see instance_tables.py.
 TEXT = "the text of "  # Before a name, it asks for a path or a string, and not for numbers.
 
 
@@ -20,6 +21,7 @@ class Primvar:
     values: numpy.ndarray  # A row for each value.
     indices: numpy.ndarray | None = None
     attribute: Usd.Attribute | None = None  # Of a text. Its one row then only tells it from others.
+    table: dict | None = None  # Its `key` and `channels`, and the `first` of those that is this primvar's.
 
     @property
     def is_constant(self):
@@ -98,11 +100,11 @@ class Primvars:
             return self._read_text(UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name.removeprefix(TEXT)))
         primvar = UsdGeom.PrimvarsAPI(prim).FindPrimvarWithInheritance(name)
         if name in scope.instance_primvars:
-            prototype, value = scope.instance_primvars[name]
+            prototype, given = scope.instance_primvars[name]
             if not (
                 primvar and primvar.HasAuthoredValue() and primvar.GetAttr().GetPath().HasPrefix(prototype)
             ):
-                return Primvar("constant", value[None])
+                return given
         return self.read(primvar)
 
     def inherited(self, prim, name):
@@ -115,10 +117,19 @@ class Primvars:
         name, is_for_material = entry
         return self.find(prim, name, scope) if is_for_material else self.inherited(prim, name)
 
-    def texture_coordinates(self, prim, name, scope):
-        if not (found := self.own_texture_coordinates(prim, name, scope)):
-            self._context.warn(prim, f'its material needs the texture coordinates "{name}", which it lacks')
-        return found
+    def of_slot(self, prim, slot, scope, has_default_uvs=False):
+        """Two numbers for each element (shading/programs/slots.py), or None."""
+        if isinstance(slot, str):
+            if not (found := self.own_texture_coordinates(prim, slot, scope)) and not has_default_uvs:
+                self._context.warn(prim, f'its material needs the texture coordinates "{slot}", which it lacks')
+            return found
+        sources = [(self.find(prim, name, scope).flattened(), number) for name, number in slot]
+        rows = numpy.zeros((min(source.count for source, _ in sources), 2), numpy.float32)
+        for place, (source, number) in enumerate(sources):
+            rows[:, place] = source.values[: len(rows), number]
+        if not numpy.isfinite(rows).all():
+            raise ValueError(f"the primvar {' or '.join(dict(slot))} has a value that is not finite")
+        return Primvar(sources[0][0].interpolation, rows)
 
     def own_texture_coordinates(self, prim, name, scope):
         """A prim that lacks the primvar of that name gives the first that is meant for textures."""
@@ -132,6 +143,9 @@ class Primvars:
             ):
                 found = found or self.read(other)
         if found is None or found.values.shape[1] < 2:
+            return None
+        if found.table:
+            self._context.unsupported(prim, "primvars", f'"{name}" differs among too many instances to be a default set of uv, so it is zero')
             return None
         if named is None and name != DEFAULT_UV:
             text = f'it lacks the texture coordinates "{name}", so its first set takes their place'
