@@ -54,18 +54,6 @@ Unshadowed irradiance can be guessed for each, but not whether there is a roof.
 Either extreme is over twice as noisy as the square root somewhere. The square root is within 15% of
 the best outdoors, and pays for it indoors: a closed room is better rendered without its sun.
 
-## A plain sky
-
-A surface's own rays find a plain sky as well as its samples do, so its guess is multiplied by a 64th, and its odds by an eighth. Relative variance at 64 samples:
-
-| Factor on the guess | Foliage, sun | Foliage, a thirtieth of that sun | Toy car, sun | Toy car, a sixtieth | Foliage in fog | A room with a window |
-|---|---|---|---|---|---|---|
-| 1 | 0.67 | 0.48 | 0.215 | 0.179 | 0.49 | 2.9 |
-| **A 64th, for surfaces lit from one side** | 0.48 | 0.58 | 0.182 | 0.214 | 0.44 | 2.1 |
-| A 256th, everywhere | 0.46 | 0.63 | | 0.233 | 1.79 | 2.0 |
-
-It costs a fifth where the other lights hardly matter. Fog needs the sky's samples, so whatever is lit from both sides keeps the full guess. So does a sky that only its samples may find.
-
 ## Near triangles
 
 | By solid angle within (7527097) | room noise | ns a sample |

@@ -63,7 +63,7 @@ Ferry's variance for each sample was 2.9 times Cycles' there. A sample is what t
 | Together with the place in the pixel. **This was the wrong guess** | 0.110 |
 | **Together with the first choice of a light** | 0.065 |
 | And Blender's sky, an image of one colour, taken for a plain sky. Alone that gives 0.105 | 0.064 |
-| **And [a plain sky left mostly to a surface's own rays](light-tree.md#a-plain-sky)** | 0.043 |
+| **And a plain sky left mostly to a surface's own rays,** here by a 64th of its guess. [A 32nd](cost-of-a-path.md) is in use | 0.043 |
 | With no sample for the sky at all | 0.038 |
 
 The choice of a light takes its bits after the 24th from the number that is now the time. That ties them only for an emitter whose chance is near 2⁻²⁴.

@@ -16,13 +16,6 @@ LightPoses poses_for(const Receivers& receivers, const LightCourse& course) {
 
 }  // namespace
 
-// A surface's own rays find a plain sky as well as its samples do. So if those may count it, the
-// sky understates its guess, and leaves most samples to the other lights. See
-// journal/light-tree.md.
-UniformSky::UniformSky(Rgb radiance, const LightTraits& traits)
-    : radiance_(radiance),
-      share_in_guess_(traits.is_only_sampled() || traits.diffuse != traits.specular ? 1 : 0x1p-6) {}
-
 LightSamples UniformSky::sample(const Receivers& receivers, WideVec2 u) const {
   const WideVec3 direction = sample_facing_lobe(receivers, u);
   return {direction, kInfinity, widen(radiance_), facing_lobe_pdf(receivers, direction)};
@@ -34,7 +27,7 @@ Emissions UniformSky::emission(const Receivers& receivers, const WideVec3& direc
 
 Doubles UniformSky::irradiance_guess(const Receivers& receivers) const {
   const Doubles on_one_side = std::numbers::pi * average(radiance_);
-  return select(receivers.is_lit_from_both_sides(), 2 * on_one_side, on_one_side * share_in_guess_);
+  return select(receivers.is_lit_from_both_sides(), 2 * on_one_side, on_one_side);
 }
 
 Sun::Sun(const DistantLight& light)

@@ -11,7 +11,7 @@ namespace ferry {
 
 class UniformSky {
  public:
-  UniformSky(Rgb radiance, const LightTraits& traits);
+  explicit UniformSky(Rgb radiance) : radiance_(radiance) {}
 
   LightSamples sample(const Receivers& receivers, WideVec2 u) const;
   Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
@@ -19,7 +19,6 @@ class UniformSky {
 
  private:
   Rgb radiance_;
-  double share_in_guess_;  // For a surface that is lit from one side.
 };
 
 // A distant light: a disk of even radiance, or a single direction.

@@ -166,13 +166,13 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
     } else if (const auto* environment = std::get_if<EnvironmentLight>(&light.source)) {
       const EnvironmentLight sky = controlled(*environment, &EnvironmentLight::radiance);
       if (sky.image.empty()) {
-        infinite_.emplace_back(UniformSky(sky.radiance, traits), traits);
+        infinite_.emplace_back(UniformSky(sky.radiance), traits);
       } else {
         std::shared_ptr<const TexelImage>& image = skies_[sky.image];
         if (!image) image = std::make_shared<const TexelImage>(load_image(sky.image));
         // Blender exports a plain colour as an image.
         if (std::ranges::adjacent_find(image->texels, std::not_equal_to()) == image->texels.end()) {
-          infinite_.emplace_back(UniformSky(EnvironmentMap(sky, image).middle_radiance(), traits),
+          infinite_.emplace_back(UniformSky(EnvironmentMap(sky, image).middle_radiance()),
                                  traits);
         } else {
           infinite_.emplace_back(EnvironmentMap(sky, image), traits);

@@ -6,7 +6,7 @@ import itertools
 import numpy
 from pxr import Sdf, Usd, UsdGeom
 
-from composition.stage import ACTIVE_PRIMS
+from composition.distinct import ACTIVE_PRIMS
 from composition.targets import load_bindings
 from context import Context
 from geometry.points import is_complete, points_of, pose_normals, rig_of
