@@ -68,4 +68,4 @@ Ferry's variance for each sample was 2.9 times Cycles' there. A sample is what t
 
 The choice of a light takes its bits after the 24th from the number that is now the time. That ties them only for an emitter whose chance is near 2⁻²⁴.
 
-A given noise took 2.5 times Cycles' time, and now takes 0.80, 0.89 and 0.90 of it, at 256 samples on a busy machine. These changes alone gave 0.97, 0.98 and 1.11; the rest is the faster kernel.
+A given noise took 2.5 times Cycles' time, and now takes 0.78, 0.81 and 0.82 of it, at 256 samples on a busy machine. These changes alone gave 0.97, 0.98 and 1.11; the rest is from other work on the kernel.

@@ -172,8 +172,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
         if (!image) image = std::make_shared<const TexelImage>(load_image(sky.image));
         // Blender exports a plain colour as an image.
         if (std::ranges::adjacent_find(image->texels, std::not_equal_to()) == image->texels.end()) {
-          infinite_.emplace_back(UniformSky(EnvironmentMap(sky, image).middle_radiance()),
-                                 traits);
+          infinite_.emplace_back(UniformSky(EnvironmentMap(sky, image).middle_radiance()), traits);
         } else {
           infinite_.emplace_back(EnvironmentMap(sky, image), traits);
         }
