@@ -59,6 +59,7 @@ class Worker::Parts {
             context_, [this](const std::string& scene) { return loaded_index(scene); },
             [this](const std::string& scene) { link_.touch_scene(scene); }),
         keeper_(context_, disk, [this](JobId job) { on_film_change(job); }),
+        partial_textures_(context_, disk, storage_.fetcher(), store_),
         memory_(blobs_, context_.budget),
         replicators_(context_, stats_, storage_.fetcher(), scenes_, memory_),
         broker_(runtime, options_.memory, memory_, replicators_),
@@ -79,6 +80,7 @@ class Worker::Parts {
         records_(runtime, disk),
         disk_health_(context_, disk, keeper_.store()),
         health_(context_, rays_.meter(), stats_) {
+    page_server_.also_serve(partial_textures_);
     for (const JobId job : keeper_.store().jobs()) jobs_.add_stored(job);
     lifetime_.every(runtime, 250ms, [this] {
       home_.check_deadlines();
@@ -255,6 +257,8 @@ class Worker::Parts {
     *heartbeat.mutable_library_mark() = marks_.mark();
     records_.describe(heartbeat);
     heartbeat.set_store_trouble(store_.trouble());
+    heartbeat.set_cannot_read_store(store_.cannot_read());
+    heartbeat.set_free_bytes(heartbeat.free_bytes() + partial_textures_.spare_bytes());
   }
 
   void report_all_jobs() {
@@ -312,6 +316,7 @@ class Worker::Parts {
   StoreReader store_reader_{context_.runtime, store_, [this](const Address& address) {
                               report_doubt(endpoint_, context_.cluster.leader, address);
                             }};
+  PartialTextures partial_textures_;
   BlobWriter blob_writer_{context_, store_};
   ImageWriter image_writer_{context_, store_, keeper_.store(), [this](JobId job, bool is_last) {
                               link_.touch_job(job);

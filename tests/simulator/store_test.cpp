@@ -8,6 +8,7 @@ namespace ferry::simulator {
 namespace {
 
 using ::testing::HasSubstr;
+using ::testing::IsEmpty;
 
 class Store : public CalmFarm {
  protected:
@@ -38,6 +39,14 @@ class Store : public CalmFarm {
   std::string key_of(const BlobId& id) const {
     const std::vector<std::string> all = keys();
     return all.at(std::ranges::find(all, std::optional(id), StoreKeys::subject_of) - all.begin());
+  }
+
+  std::vector<Asset> textures() const {
+    std::vector<Asset> found;
+    for (const auto& record : scene_.index->assets()) {
+      if (record.asset.kind == AssetKind::kTexture) found.push_back(record.asset);
+    }
+    return found;
   }
 
   void remove_everything() {
@@ -90,6 +99,43 @@ TEST_F(Store, EachByteIsPutOnceAndNewWorkersReadEachRegionOnce) {
     EXPECT_EQ(farm_.holders(Ledger::blob(region.blob)).size(), 2);
   }
   EXPECT_EQ(bucket_.bytes_got[key_of(toy_scenes().back().index->id())], 0);
+}
+
+TEST_F(Store, NewWorkersReadOnlyTheTexturePagesThatAFrameNeeds) {
+  const ToyScene crates = bake_crates("crates", 40, 2 * kKilobyte, 8, 128);
+  for (const ToyScene* scene : {&crates, &scene_}) ASSERT_TRUE(finishes(order(*scene), 30s));
+  lose_all_workers();
+  add_workers(4);
+  for (const ToyScene* scene : {&crates, &scene_}) ASSERT_TRUE(finishes(order(*scene), 30s));
+  run_for(1min);
+  for (const auto& record : crates.index->assets())
+    EXPECT_EQ(bucket_.bytes_got[key_of(record.asset.blob)], 0);
+  EXPECT_GT(job_.counters().texture_bytes(), 0);
+  for (const Asset& texture : textures())
+    EXPECT_THAT(farm_.holders(Ledger::blob(texture.blob)), IsEmpty());
+}
+
+TEST_F(Store, ANewcomerTakesRegionsAndPagesFromItsPeers) {
+  ASSERT_TRUE(finishes(order(), 30s));
+  add_workers(12);
+  run_for(30s);
+  ASSERT_TRUE(finishes(order(), 30s));
+  const auto has_blocks = [](const Machine* machine) {
+    return !machine->disk.list("blocks").empty();
+  };
+  EXPECT_TRUE(std::ranges::any_of(farm_.remaining(Machine::Role::kWorker), has_blocks));
+  for (const std::string& key : keys()) EXPECT_EQ(bucket_.bytes_got[key], 0) << key;
+}
+
+TEST_F(Store, DamagedTexturesPauseTheJobUntilAPushMendsThem) {
+  ASSERT_TRUE(finishes(order(), 30s));
+  lose_all_workers();
+  for (const Asset& texture : textures()) bucket_.put(key_of(texture.blob), Bytes(texture.bytes));
+  add_workers(4);
+  const Artist& artist = order();
+  ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::PAUSED; }, 20s));
+  EXPECT_THAT(job_.reason(), HasSubstr("wrong bytes"));
+  EXPECT_TRUE(finishes(artist, 3min));
 }
 
 TEST_F(Store, WorkersThatJoinWhileASceneIsFetchedShareTheFetching) {

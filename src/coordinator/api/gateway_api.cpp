@@ -150,7 +150,8 @@ void GatewayApi::locate_blob(const pb::LocateBlob& request, const Endpoint::Resp
   const HeldScene& scene = found->second;
   if (request.region() >= scene.record().regions())
     throw BadInput("the scene has no region {}", request.region());
-  if (scene.sound_holders(request.region()).empty() && context_.store.exists()) {
+  // With a store, its holders may lack its textures.
+  if (context_.store.exists()) {
     pb::LocateBlob by_id;
     by_id.set_id(request.id());
     return locate_blob(by_id, respond);

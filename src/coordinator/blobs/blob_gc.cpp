@@ -25,7 +25,7 @@ void BlobGc::review() {
     due_ = std::min(due_, ripening);
   if (context_.runtime.now() >= next_look_) {
     next_look_ = context_.runtime.now() + kUpkeepPeriod;
-    evicts_ = context_.store.exists() && context_.store.trouble.empty() &&
+    evicts_ = context_.store.exists() && !context_.store.is_failing &&
               (context_.disks.is_short() || context_.disks.is_any_crowded(membership_.up()));
     if (evicts_ &&
         (context_.disks.is_short() || context_.disks.last_eviction() + kLeastSilence > last_start_))

@@ -65,7 +65,8 @@ class StoreCatalog {
   uint64_t blobs() const { return blobs_; }
   uint64_t blob_bytes() const { return blob_bytes_; }
 
-  std::string trouble;  // For people: what goes wrong between some node and the store.
+  std::string trouble;      // For people: what goes wrong between some node and the store.
+  bool is_failing = false;  // Whether that is so for the leader, or for most workers.
   std::set<BlobId> wanted;
   std::map<BlobId, uint64_t> arriving;  // The generations that workers have been told to put.
   bool wants_a_listing = false;

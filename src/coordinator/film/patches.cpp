@@ -18,7 +18,35 @@ Patches::Patches(const TileGrid& grid)
 
 void Patches::inherit(const Patches& earlier) {
   FERRY_ASSERT(earlier.order_.size() == order_.size());
+  seats_ = earlier.seats_;
   ends_ = earlier.ends_;
+}
+
+std::map<WorkerNumber, Patches::Home> Patches::seat(std::span<const Home> homes) {
+  std::vector<WorkerNumber> absent;
+  for (const auto& entry : seats_) {
+    if (!std::ranges::binary_search(homes, entry.first, {}, &Home::worker))
+      absent.push_back(entry.first);
+  }
+  std::map<WorkerNumber, Home> seated;
+  std::vector<Home> unseated;
+  for (const Home& home : homes) {
+    if (!seats_.contains(home.worker) && !absent.empty()) {
+      seats_[home.worker] = seats_.extract(absent.back()).mapped();
+      absent.pop_back();
+    }
+    if (seats_.contains(home.worker)) {
+      seated[seats_[home.worker]] = home;
+    } else {
+      unseated.push_back(home);
+    }
+  }
+  for (const Home& home : unseated) {
+    WorkerNumber& free = seats_[home.worker] = home.worker;
+    while (seated.contains(free)) ++free;
+    seated[free] = home;
+  }
+  return seated;
 }
 
 std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
@@ -37,18 +65,19 @@ std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
   std::map<WorkerNumber, double> ends;
   double mark = 0;
   double due_to_the_rest = pixels.back();
-  for (const Home& home : homes) {
+  const std::map<WorkerNumber, Home> seated = seat(homes);
+  for (const auto& [place, home] : seated) {
     const double due = pixels.back() * home.threads / threads;
     due_to_the_rest = max(0.0, due_to_the_rest - due);
-    const auto earlier = ends_.find(home.worker);
+    const auto earlier = ends_.find(place);
     const double wish = earlier != ends_.end() ? earlier->second : mark + due;
     mark = clamp(wish, mark + due * (1 - kTolerance), mark + due * (1 + kTolerance));
     mark = clamp(mark, pixels.back() - due_to_the_rest * (1 + kTolerance),
                  pixels.back() - due_to_the_rest * (1 - kTolerance));
     size_t end = max(dealt.size(), nearest_boundary(mark));
-    if (&home == &homes.back()) end = order_.size();
+    if (place == seated.rbegin()->first) end = order_.size();
     dealt.resize(end, home.worker);
-    ends[home.worker] = mark;
+    ends[place] = mark;
   }
   ends_ = std::move(ends);
   return dealt;

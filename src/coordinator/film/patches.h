@@ -13,7 +13,8 @@ namespace ferry {
 //
 // A home's replicas and texture pages suit the patch that it has, so patches are sticky. When
 // workers come or go, each boundary stays where it was in this frame, or in the last frame of the
-// same view, unless a patch would be clearly too big or too small.
+// same view, unless a patch would be clearly too big or too small. A newcomer takes the place of
+// one that has gone, or every patch between the two would change hands.
 class Patches {
  public:
   struct Home {
@@ -33,9 +34,15 @@ class Patches {
   std::vector<WorkerNumber> deal(std::span<const Home> homes);
 
  private:
+  // Returns the homes by their seats.
+  std::map<WorkerNumber, Home> seat(std::span<const Home> homes);
+
   TileGrid grid_;
   std::vector<uint32_t> order_;
-  std::map<WorkerNumber, double> ends_;  // Where each patch ends, in pixels along the curve.
+  // Patches lie in the order of their seats. A home's seat is its number, unless it took a vacant
+  // one.
+  std::map<WorkerNumber, WorkerNumber> seats_;
+  std::map<WorkerNumber, double> ends_;  // Where each seat's patch ends, in pixels along the curve.
 };
 
 }  // namespace ferry

@@ -66,7 +66,7 @@ void BlobReader::locate(const pb::LocateBlob& blob, const Reply& reply, const Wi
         std::vector<Address> sources(found.sources().begin(), found.sources().end());
         if (sources.empty()) throw RefusedForNow("no worker that is up has the blob");
         if (holders_.size() >= kMostRegionsRemembered) holders_.clear();
-        if (region && !is_in_the_store(sources.back())) holders_[*region] = sources;
+        if (region && found.store().empty()) holders_[*region] = sources;
         then(std::move(sources));
       });
 }

@@ -11,7 +11,7 @@ bool Job::lacks_a_blob() const {
 }
 
 bool Job::is_paused() const {
-  if (awaits_the_store()) return false;
+  if (awaits_the_store()) return record_.paused();
   return !has_ended() && (record_.paused() || !is_of_this_version() || scene_.is_missing_blobs() ||
                           lacks_a_blob() || (scene_.is_whole() && membership_.writable().empty()));
 }
@@ -87,6 +87,9 @@ std::string Job::reason() const {
   }
   if (!needs_tracing()) return "";
   if (!tracing_ || !waiting_for_.empty()) return waiting_for_;
+  const std::string& trouble = context_.store.trouble;
+  if (context_.store.is_failing || (!trouble.empty() && stalls_.is_stalled()))
+    return "it may be waiting for texture pages from the store, which is in trouble: " + trouble;
   const std::string stall = stalls_.reason();
   const std::string shortage = scene_.shortage();
   return stall + (stall.empty() || shortage.empty() ? "" : "; ") + shortage;

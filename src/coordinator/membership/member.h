@@ -42,6 +42,7 @@ struct Member {
   bool cannot_write = false;
   bool has_unreadable_tiles = false;
   std::string store_trouble;
+  bool cannot_read_store = false;
   Duration disk_wait{};
   Duration recent_disk_wait{};
   bool disk_rests = false;

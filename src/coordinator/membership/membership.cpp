@@ -72,7 +72,10 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     member.charged_bytes[heartbeat.charged_artists(i)] = heartbeat.charged_bytes(i);
   member.cannot_write = heartbeat.cannot_write();
   member.has_unreadable_tiles = heartbeat.has_unreadable_tiles();
-  if (member.store_trouble.empty() != heartbeat.store_trouble().empty()) ++copies_revision_;
+  if (member.store_trouble.empty() != heartbeat.store_trouble().empty() ||
+      member.cannot_read_store != heartbeat.cannot_read_store())
+    ++copies_revision_;
+  member.cannot_read_store = heartbeat.cannot_read_store();
   member.store_trouble = fmt::format("{:.500}", heartbeat.store_trouble());
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
@@ -406,8 +409,9 @@ uint32_t Membership::staying_copies_among(std::span<const WorkerNumber> workers)
 
 uint64_t Membership::state_hash(WorkerNumber worker) const {
   uint64_t state = is_up(worker) ? static_cast<uint64_t>(standing(worker)) : 0;
-  for (const bool flag : {is_briefly_down(worker), is_worth_awaiting(worker),
-                          members_[worker].record.forgotten(), reaches_the_store(worker)})
+  for (const bool flag :
+       {is_briefly_down(worker), is_worth_awaiting(worker), members_[worker].record.forgotten(),
+        reaches_the_store(worker), members_[worker].cannot_read_store})
     state = 2 * state + (flag ? 1 : 0);
   return hash_of(state, traits_[worker].domain, min<size_t>(domains_, most_copies()),
                  wanted_copies());

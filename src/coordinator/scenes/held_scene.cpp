@@ -50,6 +50,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       first_revision_(first_revision),
       revision_(context.plan.stamp_urgent()) {
   if (first_revision == 0) hold_unread_blobs();
+  spares_textures_ = pages_on_demand_ = record_.is_stored();
   if (record_.format() != kRecordFormat) set_unreadable();
 }
 
@@ -129,6 +130,7 @@ size_t HeldScene::count_relying_on(WorkerNumber worker) const {
 
 size_t HeldScene::review() {
   review_demand();
+  review_textures();
   if (!is_readable_ || is_shelved()) return survey();
   size_t work = review_copies();
   work += review_shares();
@@ -283,6 +285,7 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
   if (footprint_) return;
   footprint_.emplace(index);
   copies_.set_sizes(region_sizes(index));
+  if (context_.store.exists()) sizes_without_textures_ = region_sizes(index, false);
   if (std::ranges::any_of(membership_.up(), [&](WorkerNumber up) { return is_too_large_for(up); }))
     revision_ = context_.plan.stamp_urgent();
   known_blobs_ = std::make_shared<const BlobHolds::SceneBlobs>(BlobHolds::SceneBlobs{
@@ -508,6 +511,8 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   *plan.mutable_images() = record_.images();
   plan.set_is_too_large(is_too_large_for(worker));
   plan.set_repair(is_repaired());
+  plan.set_pages_on_demand(pages_on_demand_);
+  plan.set_whole_textures(pack_ids(whole_textures_));
   const std::span<const uint32_t> regions = copies_.regions_of(worker);
   if (is_readable_) plan.mutable_regions()->Add(regions.begin(), regions.end());
   for (const uint32_t region : plan.regions()) {

@@ -117,6 +117,9 @@ class HeldScene {
   bool can_do_without_workers() const { return is_stored() && !is_in_demand_; }
   // How long it is since workers that are up had all of it, or may have had.
   Duration time_since_whole() const;
+  // From now on, holders are to fetch only the pages that they need of the textures that the store
+  // has.
+  void spare_textures() { spares_textures_ = true; }
   // A shelved scene has no holders, and is in no plan.
   bool is_shelved() const { return record_.is_shelved(); }
   void shelve();
@@ -159,6 +162,7 @@ class HeldScene {
   size_t review_copies();
   size_t review_shares();
   void review_demand();
+  void review_textures();
   void review_assignees();
   void note_forgotten_holders();
   void publish_servers();
@@ -206,6 +210,10 @@ class HeldScene {
   bool fullness_is_stale_ = false;
   Instant fullness_at_;
   StoreCheck store_check_;
+  bool spares_textures_ = false;
+  bool pages_on_demand_ = false;  // This and the next are as in the workers' plans.
+  std::vector<BlobId> whole_textures_;
+  std::vector<uint64_t> sizes_without_textures_;  // Of the regions, until they apply.
   bool is_in_demand_ = false;
   Instant last_demand_;
   std::string holdup_;

@@ -45,6 +45,22 @@ void HeldScene::review_demand() {
   is_in_demand_ = is_in_demand;
 }
 
+// A push leaves two whole copies, so that its frames need no store even after a worker is lost. A
+// texture that the store lacks, or may have damaged, is always fetched whole, and so checked.
+void HeldScene::review_textures() {
+  if (!record_.is_stored()) return;
+  if (record_.state() == pb::SceneRecord::HELD && (is_fully_copied() || !is_whole()))
+    spare_textures();
+  const std::vector<BlobId>& lacking = store_check_.few_lacking();
+  const bool on_demand = spares_textures_ && lacking.size() == store_check_.lacking().value_or(0);
+  if (on_demand && !sizes_without_textures_.empty())
+    copies_.set_sizes(std::exchange(sizes_without_textures_, {}));
+  if (on_demand == pages_on_demand_ && lacking == whole_textures_) return;
+  pages_on_demand_ = on_demand;
+  whole_textures_ = lacking;
+  revision_ = context_.plan.stamp_urgent();
+}
+
 Duration HeldScene::time_since_whole() const {
   return is_whole() || awaits_reports() ? Duration{} : context_.runtime.now() - last_whole_;
 }

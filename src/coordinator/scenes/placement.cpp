@@ -189,11 +189,12 @@ Placement place_regions(const SceneIndex& scene, const Membership& membership) {
   return placement;
 }
 
-std::vector<uint64_t> region_sizes(const SceneIndex& scene) {
+std::vector<uint64_t> region_sizes(const SceneIndex& scene, bool with_textures) {
   std::vector<uint64_t> sizes;
   sizes.reserve(scene.regions().size());
   for (const auto& region : scene.regions()) sizes.push_back(region.bytes);
   for (const SceneIndex::AssetRecord& record : scene.assets()) {
+    if (!with_textures && record.asset.kind == AssetKind::kTexture) continue;
     if (record.home < sizes.size() && record.asset.kind != AssetKind::kShotImage)
       sizes[record.home] += record.asset.bytes;
   }

@@ -23,7 +23,7 @@ inline constexpr size_t kMaxPlacedRegions = 100'000;
 Placement place_regions(const SceneIndex& scene, const Membership& membership);
 
 // The disk that a copy of each region takes, with the assets whose home it is.
-std::vector<uint64_t> region_sizes(const SceneIndex& scene);
+std::vector<uint64_t> region_sizes(const SceneIndex& scene, bool with_textures = true);
 
 // The memory and disk that a scene needs on one worker.
 struct Burden {

@@ -15,6 +15,10 @@ bool is_common(const SceneIndex& scene, const SceneIndex::AssetRecord& record) {
   return record.asset.kind == AssetKind::kShotImage || record.home >= scene.regions().size();
 }
 
+bool is_a_stored_texture(const Asset& asset, const BlobLocations& locations) {
+  return asset.kind == AssetKind::kTexture && locations.is_stored(asset.blob);
+}
+
 // Each blob is uploaded once, to one holder. The others fetch it from there.
 pb::ApiResponse list_wanted(const SceneIndex& scene, const Placement& placement,
                             const WorkerSnapshot& workers, const BlobLocations& locations) {
@@ -133,7 +137,11 @@ NewBytes bytes_new_to_the_farm(const SceneIndex& scene, const BlobLocations& loc
     if (copies == 1) found.on_one_disk += bytes;
   };
   for (const auto& region : scene.regions()) count(region.blob, region.bytes);
-  for (const auto& record : scene.assets()) count(record.asset.blob, record.asset.bytes);
+  for (const auto& record : scene.assets()) {
+    count(record.asset.blob, record.asset.bytes);
+    found.needs_the_store |= is_a_stored_texture(record.asset, locations) &&
+                             locations.holders(record.asset.blob).size() < 2;
+  }
   return found;
 }
 
@@ -152,8 +160,13 @@ PlacementChoice::PlacementChoice(const SceneIndex& scene, Placement fresh,
       sticky_(keep_incumbents(scene, fresh_,
                               find_incumbents(scene, fresh_, before, workers.writable, locations),
                               std::bind_front(&WorkerSnapshot::are_apart, &workers))) {
+  std::set<BlobId> stored_textures;
+  for (const SceneIndex::AssetRecord& record : scene.assets()) {
+    if (is_a_stored_texture(record.asset, locations)) stored_textures.insert(record.asset.blob);
+  }
   const auto has = [&](const BlobId& blob, WorkerNumber worker) {
-    return std::ranges::count(locations.holders(blob), worker) > 0;
+    return stored_textures.contains(blob) ||
+           std::ranges::count(locations.holders(blob), worker) > 0;
   };
   fresh_burdens_ = burdens_of(scene, fresh_, has);
   sticky_burdens_ = burdens_of(scene, sticky_, has);

@@ -30,6 +30,7 @@ std::vector<uint64_t> disk_bytes_of(const SceneIndex& scene, const Placement& pl
 struct NewBytes {
   uint64_t all = 0;
   uint64_t on_one_disk = 0;
+  bool needs_the_store = false;  // Whether some are textures that the store has already.
 };
 NewBytes bytes_new_to_the_farm(const SceneIndex& scene, const BlobLocations& locations);
 // The holders of each region, by its blob. Empty if there is no scene, or no placement.

@@ -188,10 +188,11 @@ void RegionCopies::survey(uint32_t region, Holders& sound) {
   for (const WorkerNumber worker : placement_[region]) {
     if (membership_.is_up(worker) && is_whole_on(worker, region)) sound.push_back(worker);
   }
-  auto server = std::ranges::find_if(sound, [&](WorkerNumber worker) {
-    return membership_.is_staying(worker) && !membership_.is_relieved(worker);
+  // A server that cannot read the store may be unable to give the region's texture pages.
+  const auto server = std::ranges::min_element(sound, {}, [&](WorkerNumber worker) {
+    return std::pair(context_.store.exists() && membership_[worker].cannot_read_store,
+                     !membership_.is_staying(worker) || membership_.is_relieved(worker));
   });
-  if (server == sound.end()) server = sound.begin();
   servers_[region] = sound.empty() ? kNoWorker : *server;
   if (const WorkerNumber fetcher = fetcher_of(region); fetcher != kNoWorker)
     holding(fetcher).revision = context_.plan.stamp();

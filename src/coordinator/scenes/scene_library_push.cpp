@@ -269,6 +269,7 @@ void SceneLibrary::add(const Push& push, const Placement& placement, const NewBy
   catalog_revision_ = context_.plan.stamp_urgent();
   scenes_.try_emplace(index.id().hex(), context_, membership_, std::move(record),
                       catalog_revision_);
+  if (new_bytes.needs_the_store) scenes_.at(index.id().hex()).spare_textures();
   context_.memory.scenes = load().memory;
 }
 

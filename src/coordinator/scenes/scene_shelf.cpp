@@ -51,8 +51,7 @@ void SceneShelf::make_room() {
   DiskLedger& disks = context_.disks;
   next_eviction_ = context_.runtime.now() + kUpkeepPeriod;
   std::vector<HeldScene*> scenes;
-  if (context_.store.trouble.empty() &&
-      (disks.is_short() || disks.is_any_crowded(membership_.up()))) {
+  if (!context_.store.is_failing && (disks.is_short() || disks.is_any_crowded(membership_.up()))) {
     for (auto& [id, scene] : library_.scenes()) {
       if (!scene.is_shelved()) scenes.push_back(&scene);
     }

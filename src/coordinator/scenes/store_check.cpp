@@ -32,8 +32,12 @@ size_t StoreCheck::advance(std::span<const BlobId> ids, LeaderContext& context,
   unchecked_.shrink_to_fit();
   lacking_ = found_lacking_.size();
   lost_ = found_lost_;
+  few_lacking_.clear();
+  for (size_t i = 0; found_lacking_.size() <= kMaxIdsPerCall && i < found_lacking_.size(); ++i)
+    few_lacking_.push_back(ids[found_lacking_[i]]);
+  std::ranges::sort(few_lacking_);
   if (found_lacking_.empty()) passed_at_ = began_at_;
-  next_pass_ = context.runtime.now() + (store.trouble.empty() ? 2 * kLeaderTick : kCostlyPeriod);
+  next_pass_ = context.runtime.now() + (store.is_failing ? kCostlyPeriod : 2 * kLeaderTick);
   return count;
 }
 

@@ -24,6 +24,8 @@ class StoreCheck {
   // As of the last pass: how many the store lacked, and how many of those no worker had either.
   std::optional<size_t> lacking() const { return lacking_; }
   size_t lost() const { return lost_; }
+  // Those that it lacked, sorted, or none if they are many.
+  const std::vector<BlobId>& few_lacking() const { return few_lacking_; }
 
  private:
   std::vector<uint32_t> unchecked_;  // What is left of this pass.
@@ -33,6 +35,7 @@ class StoreCheck {
   std::optional<uint64_t> passed_at_;
   std::optional<size_t> lacking_;
   size_t lost_ = 0;
+  std::vector<BlobId> few_lacking_;
   Instant next_pass_;
 };
 

@@ -57,6 +57,10 @@ void StoreKeeper::review() {
 
 void StoreKeeper::review_trouble() {
   std::string trouble = context_.store.link().trouble();
+  const auto lacks_it = [&](WorkerNumber worker) { return !membership_.reaches_the_store(worker); };
+  context_.store.is_failing =
+      !trouble.empty() ||
+      2 * std::ranges::count_if(membership_.up(), lacks_it) > std::ssize(membership_.up());
   for (const WorkerNumber worker : membership_.up()) {
     const Member& member = membership_[worker];
     if (trouble.empty() && !member.store_trouble.empty())

@@ -30,12 +30,29 @@ void StoreLink::put(std::string key, std::shared_ptr<const Bytes> bytes, Done do
 }
 
 void StoreLink::get(std::string key, std::optional<Range> range, Done done) {
-  submit(key, {&reading_, std::bind_front(&ObjectStore::get, store_, key, range), std::move(done)});
+  const auto hear = [this, key, done = std::move(done)](Answer answer) {
+    if (!answer.ok() && answer.status != Status::kMissing) probe_soon(StoreKeys::around(key));
+    done(std::move(answer));
+  };
+  submit(key, {&reading_, std::bind_front(&ObjectStore::get, store_, key, range), hear});
+}
+
+// A worker that cannot read is given nothing to read, so it must find out for itself when it can.
+void StoreLink::probe_soon(const StoreKeys& keys) {
+  if (is_probing_) return;
+  is_probing_ = true;
+  const auto hear = [this, keys](const Answer&) {
+    is_probing_ = false;
+    if (!probing_.why.empty()) probe_soon(keys);
+  };
+  runtime_.after(kBlip / 3, [this, key = keys.probe(), hear] {
+    submit(key, {&probing_, std::bind_front(&ObjectStore::get, store_, key, std::nullopt), hear});
+  });
 }
 
 void StoreLink::list(std::string prefix, std::string after, Done done) {
   submit(prefix,
-         {&reading_, std::bind_front(&ObjectStore::list, store_, prefix, after), std::move(done)});
+         {&listing_, std::bind_front(&ObjectStore::list, store_, prefix, after), std::move(done)});
 }
 
 void StoreLink::remove(std::string key, Done done) {
@@ -97,15 +114,22 @@ void StoreLink::note_damage(const std::string& key) {
   damage_ = {fmt::format("it has lost {}, or returns wrong bytes for it", key), {}, runtime_.now()};
 }
 
+bool StoreLink::lasts(const Trouble& trouble) const {
+  return !trouble.why.empty() && trouble.last - trouble.since >= kBlip &&
+         runtime_.now() - trouble.last < kTroubleLifetime;
+}
+
+bool StoreLink::hangs() const {
+  return under_way_ > 0 && runtime_.now() - last_progress_ >= kCallTimeout;
+}
+
 std::string StoreLink::trouble() const {
-  const Instant now = runtime_.now();
-  for (const Trouble* trouble : {&writing_, &reading_, &damage_, &removing_}) {
-    if (!trouble->why.empty() && trouble->last - trouble->since >= kBlip &&
-        now - trouble->last < kTroubleLifetime)
-      return trouble->why;
+  for (const Trouble* trouble :
+       {&writing_, &probing_, &reading_, &listing_, &damage_, &removing_}) {
+    if (lasts(*trouble)) return trouble->why;
   }
-  if (under_way_ == 0 || now - last_progress_ < kCallTimeout) return {};
-  return fmt::format("it has not answered for {:.0f} s", seconds(now - last_progress_));
+  if (!hangs()) return {};
+  return fmt::format("it has not answered for {:.0f} s", seconds(runtime_.now() - last_progress_));
 }
 
 }  // namespace ferry

@@ -16,6 +16,7 @@ class StoreLink final : public ObjectStore {
 
   // An empty location changes nothing.
   void open(const std::string& location);
+  bool is_open() const { return !stores_.empty(); }
 
   void put(std::string key, std::shared_ptr<const Bytes> bytes, Done done) override;
   void get(std::string key, std::optional<Range> range, Done done) override;
@@ -25,6 +26,8 @@ class StoreLink final : public ObjectStore {
   void note_damage(const std::string& key);
   // What has been going wrong for a few seconds, for people, or an empty string.
   std::string trouble() const;
+  // Whether a read is sure to fail, or to wait for long.
+  bool cannot_read() const { return lasts(probing_) || hangs(); }
 
  private:
   struct Trouble {
@@ -40,6 +43,9 @@ class StoreLink final : public ObjectStore {
 
   void submit(const std::string& key, Call call);
   void start(Call call);
+  void probe_soon(const StoreKeys& keys);
+  bool lasts(const Trouble& trouble) const;
+  bool hangs() const;
   void note(Trouble& trouble, const std::string& why);
 
   Runtime& runtime_;
@@ -53,6 +59,9 @@ class StoreLink final : public ObjectStore {
   size_t under_way_ = 0;
   Instant last_progress_;  // When a call last ended, or began on an idle link.
   Trouble reading_;
+  Trouble listing_;
+  Trouble probing_;
+  bool is_probing_ = false;
   Trouble writing_;
   Trouble removing_;
   Trouble damage_;

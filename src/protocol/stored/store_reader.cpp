@@ -61,7 +61,7 @@ void StoreReader::attempt(const Shared& call) {
     return read_tiles(call, *pack);
   const StoredBlob blob = StoreKeys::part_at(key).value_or(StoreKeys::Part{}).blob;
   uint64_t offset = request.read_range().offset();
-  uint64_t bytes = request.read_range().bytes();
+  uint64_t bytes = bytes_in(request.read_range(), blob.bytes);
   if (request.has_read_blob()) {
     // A reader that is wrong about the size would take a sound blob for damaged.
     if (request.read_blob().blob().bytes() != blob.bytes)

@@ -40,6 +40,12 @@ void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
 void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
                  const std::shared_ptr<const Bytes>& blob, const TransferDone& done);
 
+// How many bytes the range asks for, of a blob of this size.
+inline uint64_t bytes_in(const pb::ReadRange& range, uint64_t size) {
+  if (!range.may_pass_the_end()) return range.bytes();
+  return min<uint64_t>(range.bytes(), size - min(size, range.offset()));
+}
+
 // Says that what is at this address in the store is missing or damaged.
 void report_doubt(Endpoint& endpoint, const Address& to, const Address& address);
 

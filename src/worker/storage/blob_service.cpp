@@ -40,7 +40,9 @@ pb::Response carry_out(BlobStore& blobs, const pb::Request& request) {
   } else if (request.has_read_range()) {
     const pb::ReadRange& range = request.read_range();
     if (range.bytes() > kBlobChunkBytes) throw BadInput("the range is more than a chunk");
-    const Bytes data = blobs.read_range(blob_id(range.id()), range.offset(), range.bytes());
+    const BlobId id = blob_id(range.id());
+    const Bytes data =
+        blobs.read_range(id, range.offset(), bytes_in(range, blobs.find_size(id).value_or(0)));
     response.set_data(data.data(), data.size());
   } else {
     const pb::BlobChunk& chunk = request.write_blob();

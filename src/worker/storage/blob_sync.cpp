@@ -46,6 +46,13 @@ void BlobSync::apply(const pb::ScenePlan& plan) {
   if (scene.common.empty()) scene.came_at = context_.runtime.now();
   scene.common = std::move(common);
   scene.repair = plan.repair();
+  std::vector<BlobId> whole_textures = unpack_ids(plan.whole_textures());
+  if (scene.pages_on_demand != plan.pages_on_demand() || scene.whole_textures != whole_textures) {
+    scene.pages_on_demand = plan.pages_on_demand();
+    scene.whole_textures = std::move(whole_textures);
+    scene.is_in_doubt = true;
+    round_.clear();
+  }
   if (!std::ranges::includes(scene.urgent, plan.urgent())) {
     round_.clear();
     if (!had_failure_) next_round_ = {};
@@ -151,7 +158,7 @@ void BlobSync::update_report(const std::string& id, Scene& scene) {
     // Memory is budgeted by the sizes in the index, so a scene that misstates one is never whole.
     const auto vouch = [&](const Blob& blob) {
       if (!context_.blobs.vouch_for(blob.id) || context_.blobs.find_size(blob.id) != blob.bytes)
-        return false;
+        return scene.can_do_without(blob) && !context_.blobs.has(blob.id);
       context_.blobs.charges().release(blob.id);  // The leader charges for a scene's blobs.
       return true;
     };
@@ -182,10 +189,11 @@ bool BlobSync::is_a_seed() const {
 std::vector<BlobSync::Fetch> BlobSync::lacking(bool only_urgent) {
   std::vector<Blob> blobs;
   std::set<BlobId> firsts;
-  const auto consider = [&](const std::vector<Blob>& wanted, bool may_be_first) {
+  const auto consider = [&](const Scene& scene, const std::vector<Blob>& wanted,
+                            bool may_be_first) {
     steps_ += wanted.size();
     for (const Blob& blob : wanted) {
-      if (context_.blobs.has(blob.id)) continue;
+      if (context_.blobs.has(blob.id) || scene.can_do_without(blob)) continue;
       blobs.push_back(blob);
       if (may_be_first) firsts.insert(blob.id);
     }
@@ -194,13 +202,14 @@ std::vector<BlobSync::Fetch> BlobSync::lacking(bool only_urgent) {
   visit_in_turn(scenes_, only_urgent ? start_afresh : searched_to_, steps_,
                 [&](const std::string&, const Scene& scene) {
                   if (!scene.repair || (only_urgent && scene.urgent.empty())) return;
-                  consider(scene.common,
+                  consider(scene, scene.common,
                            is_a_seed() || context_.runtime.now() - scene.came_at >= kCallTimeout);
                   for (size_t i = 0; i < scene.regions.size(); ++i) {
                     if (scene.is_whole[i]) continue;
                     const bool is_urgent =
                         std::ranges::binary_search(scene.urgent, scene.regions[i].region);
-                    if (is_urgent || !only_urgent) consider(scene.regions[i].blobs, is_urgent);
+                    if (is_urgent || !only_urgent)
+                      consider(scene, scene.regions[i].blobs, is_urgent);
                   }
                 });
 

@@ -34,14 +34,21 @@ class BlobSync {
  private:
   using Blob = SizedBlob;
   struct Scene {
+    bool can_do_without(const Blob& blob) const {
+      return pages_on_demand && blob.is_texture &&
+             !std::ranges::binary_search(whole_textures, blob.id);
+    }
+
     std::vector<Blob> common;  // The blobs that every worker holds. The index is first.
     std::vector<uint32_t> planned;
     std::vector<uint32_t> urgent;  // Among those.
     bool repair = false;
     Instant came_at;
-    bool listed = false;    // Whether `regions` is up to date with `planned`.
-    Instant next_listing;   // After a failure, so that other scenes have their turn.
-    bool was_read = false;  // Whether it has tried to read the index, even if in vain.
+    bool pages_on_demand = false;
+    std::vector<BlobId> whole_textures;  // Sorted.
+    bool listed = false;                 // Whether `regions` is up to date with `planned`.
+    Instant next_listing;                // After a failure, so that other scenes have their turn.
+    bool was_read = false;               // Whether it has tried to read the index, even if in vain.
     std::vector<RegionBlobs> regions;
     std::vector<bool> is_whole;  // For each of those.
     bool is_stale = true;        // Whether the report may be out of date.

@@ -62,7 +62,8 @@ std::vector<RegionBlobs> blobs_in(const Excerpt& excerpt) {
   for (const auto& [asset, record] : excerpt.assets) {
     const bool is_listed = companions.contains(asset) || record.asset.kind == AssetKind::kShotImage;
     if (is_listed || !blobs.contains(record.home)) continue;
-    blobs[record.home].push_back({record.asset.blob, record.asset.bytes});
+    blobs[record.home].push_back(
+        {record.asset.blob, record.asset.bytes, record.asset.kind == AssetKind::kTexture});
   }
   std::vector<RegionBlobs> listed;
   listed.reserve(blobs.size());

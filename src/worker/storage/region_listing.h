@@ -8,6 +8,7 @@ namespace ferry {
 struct SizedBlob {
   BlobId id;
   uint64_t bytes;
+  bool is_texture = false;
 
   bool operator==(const SizedBlob&) const = default;
 };

@@ -57,8 +57,26 @@ void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) 
     if (at_once.lacking.empty()) return answer(at_once);
   }
   // The asker repeats a call that is dropped, but would count a refusal against its pages.
-  if (waiting_.size() >= PageQueues::kMaxCallsAtAHolder) return;
-  waiting_by_key_[key] = &waiting_.emplace_back(std::move(call));
+  if (waiting_by_key_.size() >= PageQueues::kMaxCallsAtAHolder) return;
+  std::vector<PageName> absent;
+  for (const PageName& name : call.names) {
+    if (partial_ != nullptr && partial_->stands_in_for(name.texture) && !partial_->has(name) &&
+        (call.insists || !cache_.contains(name.texture, name.offset)))
+      absent.push_back(name);
+  }
+  if (absent.empty()) return enqueue(std::move(call));
+  const auto parked = std::make_shared<Call>(std::move(call));
+  waiting_by_key_[key] = parked.get();
+  partial_->fetch(absent, [this, parked](const std::string& error) {
+    waiting_by_key_.erase(parked->key);
+    if (!error.empty()) return parked->respond(error_response(error));
+    enqueue(std::move(*parked));
+  });
+}
+
+void PageServer::enqueue(Call call) {
+  Call& waiting = waiting_.emplace_back(std::move(call));
+  waiting_by_key_[waiting.key] = &waiting;
   if (is_under_way_) return;
   is_under_way_ = true;
   context_.runtime.after(kGathering, [this] { start_reading(); });
@@ -123,12 +141,21 @@ void PageServer::start_reading() {
       answer(call);
     } else {
       pages += call.names.size();
+      std::erase_if(call.lacking, [&](const auto& page) {
+        if (partial_ == nullptr || !partial_->stands_in_for(page.first.texture)) return false;
+        call.partial.push_back(page);
+        return true;
+      });
       calls->push_back(std::move(call));
     }
   }
   if (calls->empty()) return go_on_reading();
   context_.runtime.run_in(
-      Runtime::Pool::kDisk, [&blobs = context_.blobs, calls] { read_lacking(blobs, *calls); },
+      Runtime::Pool::kDisk,
+      [this, calls] {
+        read_lacking(context_.blobs, *calls);
+        for (Call& call : *calls) read_partial(call);
+      },
       [this, calls] {
         const ScopedActivity answering(Activity::kPaging);
         for (Call& call : *calls) {
@@ -171,6 +198,14 @@ void PageServer::read_lacking(const BlobStore& blobs, std::vector<Call>& calls) 
         blobs.doubt(name.texture);
       }
     }
+  }
+}
+
+void PageServer::read_partial(Call& call) const {
+  for (const auto& [name, place] : call.partial) {
+    if (!partial_->read(name, call.room_for(name, place)))
+      call.error = "a page must be fetched again";
+    call.lacking.emplace_back(name, place);
   }
 }
 

@@ -6,6 +6,7 @@
 #include "protocol/wire/page_name.h"
 #include "scene/page_cache.h"
 #include "worker/common/context.h"
+#include "worker/storage/partial_textures.h"
 #include "worker/storage/referral_tree.h"
 
 namespace ferry {
@@ -22,6 +23,7 @@ class PageServer {
   PageServer(const WorkerContext& context, PageCache& cache)
       : context_(context), cache_(cache), referrals_(context.budget.referrals()) {}
 
+  void also_serve(PartialTextures& textures) { partial_ = &textures; }
   void serve(const pb::ReadPages& request, Endpoint::Respond respond);
 
  private:
@@ -33,6 +35,7 @@ class PageServer {
     std::string pages;
     // Cache misses, and their offsets in `pages`.
     std::vector<std::pair<PageName, size_t>> lacking;
+    std::vector<std::pair<PageName, size_t>> partial;  // The same, of textures that the disk lacks.
     // The asker may have refused a cached page. If its index is at fault, only the disk shows that.
     bool insists = false;
     std::string error;
@@ -43,15 +46,18 @@ class PageServer {
 
   static void read_lacking(const BlobStore& blobs, std::vector<Call>& calls);
   static void answer(Call& call);
+  void read_partial(Call& call) const;
 
   std::optional<WorkerNumber> refer(const pb::ReadPages& request, const PageName& name);
   void fill_from_cache(Call& call) const;
   bool is_link_full() const;
+  void enqueue(Call call);
   void start_reading();
   void go_on_reading();
 
   const WorkerContext& context_;
   PageCache& cache_;
+  PartialTextures* partial_ = nullptr;
   ReferralTree referrals_;
   Instant allowance_spent_until_;
   Instant last_referral_;

@@ -38,6 +38,16 @@ TEST_F(PatchesTest, ItDealsRunsByThreads) {
   EXPECT_EQ(tiles_of(dealt, 2), 250);
 }
 
+TEST_F(PatchesTest, ANewcomerTakesThePatchOfTheHomeThatItReplaces) {
+  std::vector<WorkerNumber> dealt = patches.deal(homes);
+  for (WorkerNumber newcomer = 4; newcomer < 10; ++newcomer) {
+    std::ranges::replace(dealt, homes.front().worker, newcomer);
+    homes.erase(homes.begin());
+    homes.push_back({newcomer});
+    EXPECT_EQ(patches.deal(homes), dealt);
+  }
+}
+
 TEST_F(PatchesTest, TheSameHomesGetTheSamePatchesInEveryFrame) {
   for (const WorkerNumber workers : {4, 30, 130, 1000}) {
     Patches first(grid);
