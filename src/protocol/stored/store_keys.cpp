@@ -67,8 +67,8 @@ std::optional<StoreKeys::Part> StoreKeys::part_at(std::string_view key) {
   Fields fields(key.substr(key.rfind('/') + 1));
   const BlobId id = BlobId::parse(fields.text()).value_or(BlobId{});
   const Part part{{id, fields.number(), fields.number()}, fields.number()};
-  if (part.blob.bytes > kMostBlobBytes || part.number >= part.blob.parts() ||
-      around(key).of(part.blob, part.number) != key)
+  if (part.blob.generation == 0 || part.blob.bytes > kMostBlobBytes ||
+      part.number >= part.blob.parts() || around(key).of(part.blob, part.number) != key)
     return std::nullopt;
   return part;
 }
@@ -81,7 +81,7 @@ std::optional<Pack> StoreKeys::pack_at(std::string_view key) {
   while (!fields.empty() && pack.tiles.size() < Pack::kMostTiles)
     pack.tiles.push_back({fields.number<uint32_t>(), fields.number<uint32_t>()});
   if (pack.tiles.empty() || std::ranges::count(pack.tiles, 0U, &Pack::Tile::bytes) > 0 ||
-      keys.of(pack) != key)
+      pack.bytes() > Pack::kMostBytes || keys.of(pack) != key)
     return std::nullopt;
   return pack;
 }

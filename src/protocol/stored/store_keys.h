@@ -29,6 +29,8 @@ struct StoredBlob {
 struct Pack {
   static constexpr size_t kMostTiles = 16;  // The key must fit in the name of a file.
 
+  static constexpr uint64_t kMostBytes = 32 * kMegabyte;  // As of any message.
+
   struct Tile {
     uint32_t tile = 0;
     uint32_t bytes = 0;

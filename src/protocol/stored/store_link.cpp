@@ -70,7 +70,8 @@ void StoreLink::submit(const std::string& key, Call call) {
   if (key == marker || runtime_.now() - marker_seen_ < kMarkerLifetime)
     return start(std::move(call));
   awaiting_the_marker_.push_back(std::move(call));
-  if (awaiting_the_marker_.size() > 1) return;
+  if (awaiting_the_marker_.size() > 1 && runtime_.now() - marker_asked_for_ < kBlip) return;
+  marker_asked_for_ = runtime_.now();
   const auto go_on = [this, marker](Answer answer) {
     if (answer.ok()) marker_seen_ = runtime_.now();
     if (answer.status == Status::kMissing)

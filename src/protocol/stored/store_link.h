@@ -55,6 +55,7 @@ class StoreLink final : public ObjectStore {
   ObjectStore* store_ = nullptr;
   std::string why_closed_ = "this node has not been told where the store is";
   Instant marker_seen_;
+  Instant marker_asked_for_;
   std::vector<Call> awaiting_the_marker_;
   size_t under_way_ = 0;
   Instant last_progress_;  // When a call last ended, or began on an idle link.

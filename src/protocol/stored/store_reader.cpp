@@ -2,6 +2,7 @@
 
 #include "protocol/wire/blob_transfer.h"
 #include "protocol/wire/developing.h"
+#include "store/blob_store.h"
 #include "store/byte_stream.h"
 
 namespace ferry {
@@ -45,7 +46,19 @@ void StoreReader::start_waiting() {
   for (; !waiting_.empty() && under_way_ < kCallsAtOnce; waiting_.pop_front()) {
     ++under_way_;
     attempt(waiting_.front());
+    hedge_later(waiting_.front());
   }
+}
+
+// A call may hang until its deadline while others are answered at once. The first answer counts.
+void StoreReader::hedge_later(const Shared& call) {
+  runtime_.after(kCallTimeout, [this, unfinished = std::weak_ptr(call)] {
+    const Shared slow = unfinished.lock();
+    if (!slow || !slow->may_be_hedged) return;
+    slow->may_be_hedged = false;
+    waiting_.push_back(std::make_shared<Call>(*slow));
+    start_waiting();
+  });
 }
 
 void StoreReader::attempt(const Shared& call) {
@@ -122,6 +135,9 @@ void StoreReader::fail(const Shared& call, const ObjectStore::Answer& answer) {
     return runtime_.after(backed_off(kFirstPause, call->failures - 1),
                           [this, call] { attempt(call); });
   if (answer.status == Status::kMissing) doubt(call->address);
+  if (const auto part = StoreKeys::part_at(key_at(call->address));
+      part && answer.status == Status::kMissing)
+    return finish(call, error_response(damaged_on_arrival(part->blob.id)));
   finish(call, error_response("the store: " + answer.error));
 }
 
@@ -132,6 +148,7 @@ void StoreReader::doubt(const Address& address) {
 
 void StoreReader::finish(const Shared& call, pb::Response response) {
   --under_way_;
+  call->may_be_hedged = false;
   next_start_.start(runtime_, {}, [this] { start_waiting(); });
   call->respond(std::move(response));
 }

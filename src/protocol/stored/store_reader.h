@@ -25,10 +25,12 @@ class StoreReader {
     Instant made_at;
     uint32_t failures = 0;
     pb::Response response;
+    bool may_be_hedged = true;
   };
   using Shared = std::shared_ptr<Call>;
 
   void start_waiting();
+  void hedge_later(const Shared& call);
   void attempt(const Shared& call);
   void read_range(const Shared& call, const StoredBlob& blob, uint64_t offset, uint64_t end);
   void read_tiles(const Shared& call, const Pack& pack);

@@ -265,12 +265,15 @@ void BlobSync::fetch_next() {
   }
   const Fetch fetch = std::move(round_.front());
   round_.pop_front();
-  fetcher_.store(fetch.blob, fetch.sources, [this](const std::string& error) {
+  fetcher_.store(fetch.blob, fetch.sources, [this, fetch](const std::string& error) {
     if (!error.empty()) {
-      // The cause is likely to last: a source is down, or this disk is full. Ask again later.
       context_.runtime.warn("cannot fetch a blob: {}", error);
       had_failure_ = true;
-      round_.clear();
+      // Damage in the store says nothing of other blobs. Any other cause is likely to last: a
+      // source is down, or this disk is full. Ask again later.
+      if (!is_in_the_store(fetch.sources.back()) ||
+          error != damaged_on_arrival(blob_id(fetch.blob)))
+        round_.clear();
     }
     fetch_next();
   });

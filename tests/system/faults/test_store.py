@@ -60,6 +60,7 @@ class OnS3(StoreTest):
         self.assertGreater(self.status()["backlog_thread_seconds"], 0)
         self.add_workers(3)
         self.assert_delivers(finer, self.reference(scene, *sky[:-1], 4))
+        self.ferry("verify", job)
 
         said = [log.read_text(errors="replace") for log in self.farm.folder.rglob("*.log")]
         for text in [*said, self.farm.file.read_text(), json.dumps(self.status())]:
