@@ -10,6 +10,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [A job was acknowledged with its shot in one failure domain, if the other was lost during the submit](domain-lost-during-a-submit.md)
 - [A worker that had yet to hear a leader ignored its notice](notice-before-a-leader.md)
 - [Workers with notice left at once if the last one was restarting](notice-during-a-restart.md)
 - [Images expired because workers were late to start](absent-workers-expire-images.md): `coordinator/absent-workers-expire-images`
@@ -264,6 +265,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: hangs
 
+- [A small home shed the same rays again and again](shedding-keeps-its-window.md)
 - [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
 - [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md): `client/busy-farm-starves-push`

@@ -1,6 +1,7 @@
 #include "coordinator/film/patches.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "base/math/hilbert.h"
@@ -22,31 +23,27 @@ void Patches::inherit(const Patches& earlier) {
   ends_ = earlier.ends_;
 }
 
-std::map<WorkerNumber, Patches::Home> Patches::seat(std::span<const Home> homes) {
-  std::vector<WorkerNumber> absent;
-  for (const auto& entry : seats_) {
-    if (!std::ranges::binary_search(homes, entry.first, {}, &Home::worker))
-      absent.push_back(entry.first);
+std::vector<Patches::Home> Patches::seat(std::span<const Home> homes) {
+  if (homes.size() > seats_.size()) {
+    seats_.resize(homes.size());
+    std::ranges::transform(homes, seats_.begin(), &Home::worker);
   }
-  std::map<WorkerNumber, Home> seated;
-  std::vector<Home> unseated;
+  const std::set seated(seats_.begin(), seats_.end());
+  std::map<WorkerNumber, Home> present;
+  std::vector<Home> newcomers;
   for (const Home& home : homes) {
-    if (!seats_.contains(home.worker) && !absent.empty()) {
-      seats_[home.worker] = seats_.extract(absent.back()).mapped();
-      absent.pop_back();
-    }
-    if (seats_.contains(home.worker)) {
-      seated[seats_[home.worker]] = home;
-    } else {
-      unseated.push_back(home);
-    }
+    present[home.worker] = home;
+    if (!seated.contains(home.worker)) newcomers.push_back(home);
   }
-  for (const Home& home : unseated) {
-    WorkerNumber& free = seats_[home.worker] = home.worker;
-    while (seated.contains(free)) ++free;
-    seated[free] = home;
+  std::vector<Home> in_order;
+  for (auto newcomer = newcomers.begin(); WorkerNumber & worker : seats_) {
+    if (!present.contains(worker) && newcomer != newcomers.end()) {
+      if (ends_.contains(worker)) ends_[newcomer->worker] = ends_.at(worker);
+      worker = newcomer++->worker;
+    }
+    if (present.contains(worker)) in_order.push_back(present.at(worker));
   }
-  return seated;
+  return in_order;
 }
 
 std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
@@ -65,19 +62,19 @@ std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
   std::map<WorkerNumber, double> ends;
   double mark = 0;
   double due_to_the_rest = pixels.back();
-  const std::map<WorkerNumber, Home> seated = seat(homes);
-  for (const auto& [place, home] : seated) {
+  const std::vector<Home> seated = seat(homes);
+  for (const Home& home : seated) {
     const double due = pixels.back() * home.threads / threads;
     due_to_the_rest = max(0.0, due_to_the_rest - due);
-    const auto earlier = ends_.find(place);
+    const auto earlier = ends_.find(home.worker);
     const double wish = earlier != ends_.end() ? earlier->second : mark + due;
     mark = clamp(wish, mark + due * (1 - kTolerance), mark + due * (1 + kTolerance));
     mark = clamp(mark, pixels.back() - due_to_the_rest * (1 + kTolerance),
                  pixels.back() - due_to_the_rest * (1 - kTolerance));
     size_t end = max(dealt.size(), nearest_boundary(mark));
-    if (place == seated.rbegin()->first) end = order_.size();
+    if (&home == &seated.back()) end = order_.size();
     dealt.resize(end, home.worker);
-    ends[place] = mark;
+    ends[home.worker] = mark;
   }
   ends_ = std::move(ends);
   return dealt;

@@ -30,19 +30,18 @@ class Patches {
   // Starts from the boundaries of an earlier frame of the same view.
   void inherit(const Patches& earlier);
 
-  // Returns the home of each tile in `order`. `homes` must be sorted, and not empty.
+  // Returns the home of each tile in `order`. `homes` must not be empty, and are taken in this
+  // order whenever the farm has grown.
   std::vector<WorkerNumber> deal(std::span<const Home> homes);
 
  private:
-  // Returns the homes by their seats.
-  std::map<WorkerNumber, Home> seat(std::span<const Home> homes);
+  // Returns the homes in the order of their patches.
+  std::vector<Home> seat(std::span<const Home> homes);
 
   TileGrid grid_;
   std::vector<uint32_t> order_;
-  // Patches lie in the order of their seats. A home's seat is its number, unless it took a vacant
-  // one.
-  std::map<WorkerNumber, WorkerNumber> seats_;
-  std::map<WorkerNumber, double> ends_;  // Where each seat's patch ends, in pixels along the curve.
+  std::vector<WorkerNumber> seats_;      // The order of the patches, with homes that have gone.
+  std::map<WorkerNumber, double> ends_;  // Where each patch ends, in pixels along the curve.
 };
 
 }  // namespace ferry

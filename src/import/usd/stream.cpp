@@ -58,10 +58,14 @@ class StreamReader {
     const std::string& kind = record.kind();
     if (kind == "material") {
       blaming(record.place(), [&] { materials_.add(record); });
+    } else if (kind == "instance_table") {
+      blaming(record.place(), [&] { materials_.add_instance_table(record, tables_); });
     } else if (kind == "mesh") {
       add_geometry(record, read_cage(record, materials_));
     } else if (kind == "curves") {
-      add_geometry(record, read_curves(record, materials_));
+      Curves curves = read_curves(record, materials_);
+      curves.tables = &tables_;
+      add_geometry(record, std::move(curves));
     } else if (kind == "volume") {
       tasks_.finish();
       prototypes_.add_volume(record, [&](AssetKey key) {
@@ -140,9 +144,10 @@ class StreamReader {
                 prototype, key, memory, place = record.place()] {
       const MeshOutput output = [&](Mesh mesh) {
         if (light_shape) light_shapes_.add(*light_shape, mesh, transform);
-        if (prototype != nullptr && !is_black(mesh.material->parameters.emission))
+        if (prototype != nullptr && !is_black(mesh.material->parameters.emission) &&
+            !mesh.material->network.facts().stores_emission)
           prototype->emits = true;
-        sink_.add_mesh(std::move(mesh), transform, key, place);
+        sink_.add_mesh(tables_.tabulate(std::move(mesh)), transform, key, place);
       };
       blaming(place, [&] { tessellate(geometry, {memory, sink_.scratch()}, output); });
       promised_ -= memory;
@@ -152,6 +157,7 @@ class StreamReader {
   const uint64_t work_memory_;
   std::atomic<uint64_t> promised_ = 0;  // The memory reserved for tasks that have not ended.
   UdimSink sink_;
+  PrimvarTables tables_{sink_};
   Warnings& warnings_;
   Materials materials_;
   Prototypes prototypes_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/sampling/random.h"
+#include "protocol/probe/probe_network.h"
 #include "protocol/probe/probe_shots.h"
 #include "scene/image_blob.h"
 #include "shading/material/parameter_table.h"
@@ -166,6 +167,12 @@ std::vector<Material> probe_materials() {
         .anisotropy = 0.8f,
         .anisotropy_model = AnisotropyModel::kGltf,
         .coat_color = kAmber}},
+      {"marble",
+       {.coat_weight = 1},
+       {bind(kData, kNetwork), {.target = kAlpha}},
+       {},
+       {},
+       probe_network()},
       fur(),
       patchwork(),
       {"clay",

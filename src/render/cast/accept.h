@@ -1,5 +1,7 @@
 #pragma once
 
+#include "render/cast/computed_presence.h"
+#include "render/cast/cut_outs.h"
 #include "render/cast/hit.h"
 #include "render/cast/object_rules.h"
 #include "scene/primitives/kinds.h"
@@ -63,19 +65,23 @@ inline bool is_sheet(const Region& region, const RegionSurface& surface,
 
 template <typename Kind>
 [[gnu::noinline, gnu::flatten]] bool is_cut_out(const Query& query, const TriangleRay& object_ray,
-                                                const Whereabouts& where, uint32_t primitive) {
+                                                const Whereabouts& where, uint32_t primitive,
+                                                float distance) {
   const Region& region = *where.region;
   const auto& record = Kind::records(region)[primitive];
   const TextureBinding& cut_out = region.bindings[region.surfaces[record.surface].cut_out];
   float presence = cut_out.strength;
   if (cut_out.texture != 0) {
     const Vec2f uv = Kind::uv(region, record, object_ray.ray, cut_out.uv_set, *query.traits);
-    presence *= where.resident->mask(cut_out.texture)
-                    .coverage(cut_out.transform.point(uv), cut_out.wrap_u, cut_out.wrap_v);
+    presence = presence_at(uv, cut_out, where.resident->mask(cut_out.texture));
   }
+  if (has_computed_presence(region, region.surfaces[record.surface])) [[unlikely]] {
+    presence =
+        computed_presence<Kind>(region, record, object_ray.ray, *query.traits, distance, presence);
+  }
+  if (presence >= 1) return false;
   // Neighbours must not each have a chance to stop the ray.
-  if (presence > 0 && presence < 1 && !Kind::owns(region, record, object_ray, *query.traits))
-    return true;
+  if (!(presence > 0) || !Kind::owns(region, record, object_ray, *query.traits)) return true;
   const Ray& ray = *query.ray;
   auto words = std::bit_cast<std::array<uint64_t, 3>>(std::array{ray.origin, ray.direction});
   if (is_fine(ray)) words[0] ^= hash_bytes(bytes_of(std::span(&ray.excess, 1)));
@@ -106,7 +112,7 @@ Verdict accept(const Query& query, const TriangleRay& object_ray, const Whereabo
     return Verdict::kPass;
   }
   if (surface.cut_out != RegionSurface::kOpaque &&
-      is_cut_out<Kind>(query, object_ray, where, primitive)) {
+      is_cut_out<Kind>(query, object_ray, where, primitive, distance)) {
     return Verdict::kPass;
   }
   const bool is_dimmed = query.goal == Goal::kAnyHit && is_sheet(region, surface, query.filter);
