@@ -19,6 +19,18 @@ Workers still keep two copies of what is being traced. With one, every single lo
 
 Only one holder of a lost region reads the store, and the other copies from it. Letting both read is simpler, but a cold start is bound by the store's bandwidth, and that doubles it.
 
+## Textures
+
+Textures are about four fifths of the `wide` harbor, and more of a studio's scene. The first design (4985bae9) served a region only once its textures were whole.
+
+| Option | Against |
+|---|---|
+| Whole textures | A cold frame waits for every byte of the scene, and each repair under churn is five times the size |
+| Each page by itself | A call to S3 for every 4 KB |
+| **Blocks of 64 KB, kept on disk** | A new view reads the store, and so waits if that is down |
+
+A block has 15 pages of a row, or all the levels of a texture below 128 x 128. No other size was measured.
+
 ## Images
 
 | Option | Objects for a 4K frame on 400 workers | Against |
@@ -40,7 +52,15 @@ A worker can withdraw its offer to delete a blob. A store cannot: a deletion tha
 | Each blob's key in etcd | A write for each blob of each push |
 | **A generation in each key, and the condemned keys in etcd** | A new leader must list the store before it can read from it |
 
+## Churn
+
+`tools/check_store.py` replaces the oldest of eight workers every 3 s. A frame of 7 s at first went from 8% to 11% in 33 s of that. Patches were dealt in the order of the workers' numbers, so each
+replacement gave every patch to another worker. Repairs of whole textures also took longer than 3 s, so regions were lost again and again. A newcomer now takes the vacant patch. That and pages on demand were measured
+only together: frames of 4 s took 20 and 24 s, on a machine with a load of 80.
+
 ## Wrong guesses
 
 - A push was first refused after 10 s without headway. A new SeaweedFS stalls a put for 13 s, and a call's own deadline is 20 s, so one hung call would have failed a push. It is now 30 s.
+- The simulator found three more. One damaged blob ended a worker's round of fetches, so damage was found at one blob a second. A read that hung held a scene up for 20 s, and is now hedged after 5.
+  And a server whose disk was full could keep no block, which stopped the frame for good.
 - A scene was first dealt again if many workers had none of its regions. Newcomers are given second copies at once, so one worker went on fetching everything. It now counts the workers that serve or fetch.

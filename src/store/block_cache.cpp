@@ -1,13 +1,17 @@
 #include "store/block_cache.h"
 
+#include <algorithm>
+
 #include "base/error.h"
 #include "base/units.h"
+#include "store/byte_stream.h"
 
 namespace ferry {
 namespace {
 
 constexpr uint64_t kFileBytes = 2 * kMegabyte;
 constexpr size_t kLeastFiles = 2;
+constexpr size_t kMostUnwritten = 64;
 
 std::string file_name(uint64_t number) { return "blocks/" + std::to_string(number); }
 
@@ -20,12 +24,13 @@ BlockCache::BlockCache(Disk& disk, size_t most_blocks, uint64_t reserve)
 
 bool BlockCache::has(const Name& block) const {
   const std::lock_guard lock(mutex_);
-  return places_.contains(block);
+  return places_.contains(block) || std::ranges::count(unwritten_, block, &Unwritten::name) > 0;
 }
 
 void BlockCache::forget(const Name& block) {
   const std::lock_guard lock(mutex_);
   places_.erase(block);
+  std::erase_if(unwritten_, [&](const Unwritten& kept) { return kept.name == block; });
 }
 
 uint64_t BlockCache::spare_bytes() const {
@@ -33,7 +38,15 @@ uint64_t BlockCache::spare_bytes() const {
   return bytes_ - std::min(bytes_, (kLeastFiles + 1) * kFileBytes);
 }
 
-void BlockCache::put(const Name& block, ByteView bytes) {
+void BlockCache::put(const Name& block, ByteView bytes) try {
+  write(block, bytes);
+} catch (const Error&) {
+  const std::lock_guard lock(mutex_);
+  if (unwritten_.size() == kMostUnwritten) unwritten_.pop_front();
+  unwritten_.push_back({block, {bytes.begin(), bytes.end()}});
+}
+
+void BlockCache::write(const Name& block, ByteView bytes) {
   std::unique_lock one_writer(writer_);
   const bool starts_a_file = files_.empty() || files_.back().bytes >= kFileBytes;
   if (starts_a_file) {
@@ -56,6 +69,13 @@ void BlockCache::put(const Name& block, ByteView bytes) {
 
 void BlockCache::read(const Name& block, uint64_t offset, std::span<uint8_t> into) const {
   std::unique_lock lock(mutex_);
+  if (const auto kept = std::ranges::find(unwritten_, block, &Unwritten::name);
+      kept != unwritten_.end()) {
+    ByteReader reader(kept->bytes);
+    reader.take(offset - block.offset);
+    std::ranges::copy(reader.take(into.size()), into.begin());
+    return;
+  }
   if (!places_.contains(block)) throw Failure("that part of blob {} is not here", block.blob.hex());
   const Place place = places_.at(block);
   lock.unlock();

@@ -29,8 +29,10 @@ class BlockCache {
   // The bytes that it would give up if the disk filled.
   uint64_t spare_bytes() const;
 
-  // These block, and throw Errors.
+  // These block. A full disk must not stop a frame, so the last few blocks that it refused are kept
+  // in memory.
   void put(const Name& block, ByteView bytes);
+  // These two throw Errors.
   void read(const Name& block, uint64_t offset, std::span<uint8_t> into) const;
   void make_way();
 
@@ -39,10 +41,16 @@ class BlockCache {
     uint64_t file = 0;
     uint32_t offset = 0;
   };
+  struct Unwritten {
+    Name name;
+    Bytes bytes;
+  };
   struct File {
     std::vector<Name> blocks;
     uint32_t bytes = 0;
   };
+
+  void write(const Name& block, ByteView bytes);
 
   Disk& disk_;
   const size_t most_blocks_;
@@ -50,6 +58,7 @@ class BlockCache {
   std::mutex writer_;
   mutable std::mutex mutex_;
   std::map<Name, Place> places_;
+  std::deque<Unwritten> unwritten_;
   std::deque<File> files_;  // Only the writer uses this and the next.
   uint64_t first_file_ = 0;
   uint64_t bytes_ = 0;

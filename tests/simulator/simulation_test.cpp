@@ -49,7 +49,13 @@ TEST(Simulation, LosesNothingWithAStoreHoweverManyWorkersGo) {
 }
 
 TEST(Simulation, KeepsThePromisesThroughTheFaultsOfAStore) {
-  expect_promises_kept({.store = true}, 20, {kFrame, kStoreTrouble, kAwaitedStore, kDealing});
+  expect_promises_kept({.store = true}, 20, {kFrame, kStoreTrouble, kDealing});
+}
+
+TEST(Simulation, EndsNoJobWhileItsStoreTakesNothing) {
+  expect_promises_kept(
+      {.faults = "store-full,store-down,lose-worker", .memory = 64 * kMegabyte, .store = true}, 15,
+      {kFrame, kAwaitedStore});
 }
 
 TEST(Simulation, CollectsFromAStoreWhatIsRemovedAndNothingElse) {

@@ -127,6 +127,23 @@ TEST_F(Store, ANewcomerTakesRegionsAndPagesFromItsPeers) {
   for (const std::string& key : keys()) EXPECT_EQ(bucket_.bytes_got[key], 0) << key;
 }
 
+TEST_F(Store, WorkersWhoseDisksAreFullStillServeItsPages) {
+  ASSERT_TRUE(finishes(order(), 30s));
+  lose_all_workers();
+  add_workers(4);
+  const Artist& artist = order();
+  const auto is_on_a_disk = [&](const auto& region) {
+    return !farm_.holders(Ledger::blob(region.blob)).empty();
+  };
+  ASSERT_TRUE(
+      run_until([&] { return std::ranges::all_of(scene_.index->regions(), is_on_a_disk); }, 30s));
+  bucket_.delay = 2s;
+  run_for(300ms);
+  for (const size_t index : {0, 1}) worker(index).disk.set_full(true);
+  bucket_.delay = {};
+  EXPECT_TRUE(finishes(artist, 30s));
+}
+
 TEST_F(Store, DamagedTexturesPauseTheJobUntilAPushMendsThem) {
   ASSERT_TRUE(finishes(order(), 30s));
   lose_all_workers();
