@@ -1,6 +1,7 @@
 #include "coordinator/film/patches.h"
 
 #include <algorithm>
+#include <set>
 
 #include "base/error.h"
 #include "base/math/hilbert.h"
@@ -18,7 +19,31 @@ Patches::Patches(const TileGrid& grid)
 
 void Patches::inherit(const Patches& earlier) {
   FERRY_ASSERT(earlier.order_.size() == order_.size());
+  seats_ = earlier.seats_;
   ends_ = earlier.ends_;
+}
+
+std::vector<Patches::Home> Patches::seat(std::span<const Home> homes) {
+  if (homes.size() > seats_.size()) {
+    seats_.resize(homes.size());
+    std::ranges::transform(homes, seats_.begin(), &Home::worker);
+  }
+  const std::set seated(seats_.begin(), seats_.end());
+  std::map<WorkerNumber, Home> present;
+  std::vector<Home> newcomers;
+  for (const Home& home : homes) {
+    present[home.worker] = home;
+    if (!seated.contains(home.worker)) newcomers.push_back(home);
+  }
+  std::vector<Home> in_order;
+  for (auto newcomer = newcomers.begin(); WorkerNumber & worker : seats_) {
+    if (!present.contains(worker) && newcomer != newcomers.end()) {
+      if (ends_.contains(worker)) ends_[newcomer->worker] = ends_.at(worker);
+      worker = newcomer++->worker;
+    }
+    if (present.contains(worker)) in_order.push_back(present.at(worker));
+  }
+  return in_order;
 }
 
 std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
@@ -37,7 +62,8 @@ std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
   std::map<WorkerNumber, double> ends;
   double mark = 0;
   double due_to_the_rest = pixels.back();
-  for (const Home& home : homes) {
+  const std::vector<Home> seated = seat(homes);
+  for (const Home& home : seated) {
     const double due = pixels.back() * home.threads / threads;
     due_to_the_rest = max(0.0, due_to_the_rest - due);
     const auto earlier = ends_.find(home.worker);
@@ -46,7 +72,7 @@ std::vector<WorkerNumber> Patches::deal(std::span<const Home> homes) {
     mark = clamp(mark, pixels.back() - due_to_the_rest * (1 + kTolerance),
                  pixels.back() - due_to_the_rest * (1 - kTolerance));
     size_t end = max(dealt.size(), nearest_boundary(mark));
-    if (&home == &homes.back()) end = order_.size();
+    if (&home == &seated.back()) end = order_.size();
     dealt.resize(end, home.worker);
     ends[home.worker] = mark;
   }
