@@ -99,18 +99,18 @@ uint32_t encode_texel(TexelFormat format, Rgba value) {
 Rgba decode_texel(TexelFormat format, uint32_t texel) { return decode(format, texel); }
 
 std::array<Rgba, 4> decode_texels(TexelFormat format, const std::array<uint32_t, 4>& texels) {
-  // Each is made whole in a register, since that is how it will be read.
   std::array<Rgba, 4> values;
-  if (format == TexelFormat::kSrgb8 || format == TexelFormat::kLinear8) {
-    const float* curve = format == TexelFormat::kSrgb8 ? kSrgb.values() : kLinearValues.data();
-    for (int i = 0; const uint32_t texel : texels) {
-      values[i++] =
-          std::bit_cast<Rgba>(_mm_setr_ps(curve[texel & 0xff], curve[texel >> 8 & 0xff],
-                                          curve[texel >> 16 & 0xff], decode_linear(texel >> 24)));
+  const bool has_bytes = format == TexelFormat::kSrgb8 || format == TexelFormat::kLinear8;
+  const float* curve = format == TexelFormat::kSrgb8 ? kSrgb.values() : kLinearValues.data();
+  for (int i = 0; const uint32_t texel : texels) {
+    if (has_bytes) {  // Each is stored whole, since that is how it will be read.
+      _mm_storeu_ps(reinterpret_cast<float*>(&values[i++]),
+                    _mm_setr_ps(curve[texel & 0xff], curve[texel >> 8 & 0xff],
+                                curve[texel >> 16 & 0xff], decode_linear(texel >> 24)));
+    } else {
+      values[i++] = decode_texel(format, texel);
     }
-    return values;
   }
-  for (int i = 0; const uint32_t texel : texels) values[i++] = decode(format, texel);
   return values;
 }
 

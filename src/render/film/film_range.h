@@ -15,7 +15,7 @@ inline constexpr float kLargestContribution = 1e15f;
 
 // What the film gets of light that has arrived. Throws UnfitRay if the film could not hold it. That
 // catches the light that no shot states: a baked emitter's, a texel's, or a lamp's from near by.
-inline Contribution admit(Contribution light, const IndirectClamp& clamp) {
+[[gnu::always_inline]] inline Contribution admit(Contribution light, const IndirectClamp& clamp) {
   if (light.clamped_sample != 0) light.color = clamp.dimmed(light.color);
   if (max_component(light.color) > kLargestContribution) refuse_contribution(light.color);
   return light;
