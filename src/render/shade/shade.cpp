@@ -136,10 +136,6 @@ void Shader::shade(std::span<Landing> landings, KeptSurfaces* kept) {
     through_media(packet, [&] { shade_shot_lights(packet); });
   });
   in_batches(by_stage_[kSky], kLaneCount, [&](auto batch) {
-    frame_.lights.prefetch_sky(gather(
-        [&](size_t lane) { return batch[min(lane, batch.size() - 1)]->path->ray.direction; }));
-  });
-  in_batches(by_stage_[kSky], kLaneCount, [&](auto batch) {
     Packet packet(frame_, batch);
     through_media(packet, [&] { shade_sky(packet); });
   });
@@ -280,7 +276,6 @@ void Shader::shade_primitives(SurfaceHits& hits) {
   Packet& packet = hits.packet;
   const Surfaces& surfaces = hits.surfaces;
   const PerLane<HitPrimitive>& primitives = hits.primitives;
-  for (const Landing* landing : packet.landings) prefetch_all<sizeof(Scatter)>(&landing->scatter);
   fork(frame_.objects, surfaces.objects, packet);
   if (!drop_held_out(frame_.objects, surfaces.objects, packet)) return;
   Mask lacking = apply_materials(packet, surfaces, hits.texels);

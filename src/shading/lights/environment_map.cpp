@@ -4,7 +4,6 @@
 
 #include "base/error.h"
 #include "base/math/packing.h"
-#include "geometry/simd.h"
 #include "shading/lights/light_controls.h"
 
 namespace ferry {
@@ -196,16 +195,6 @@ Emissions EnvironmentMap::emission(const Receivers& receivers, const WideVec3& d
       distribution_.density(point) / mapping_.stretch(local) * (shrink * shrink * shrink);
   return {filtered(point),
           select(dot(direction, receivers.normal) < -Receiver::kHorizonSlack, 0, pdf)};
-}
-
-void EnvironmentMap::prefetch_texels(const WideVec3& direction) const {
-  const WideVec2 point = mapping_.point(normalize(widen(to_image_) * direction));
-  const Floats left = floor(saturate(point.x) * to_float(image_->width));
-  const Floats top = floor(saturate(point.y) * to_float(image_->height) - 0.5f);
-  for (const Floats row : {top, top + 1}) {
-    const Words index = mapping_.texel_index(left, row, image_->width, image_->height);
-    for (int lane = 0; lane < kLaneCount; ++lane) prefetch(&image_->texels[index[lane]]);
-  }
 }
 
 // The first two spherical harmonics of the clamped cosine.

@@ -17,8 +17,6 @@ class EnvironmentMap {
 
   LightSamples sample(const Receivers& receivers, WideVec2 u) const;
   Emissions emission(const Receivers& receivers, const WideVec3& direction) const;
-  // What `emission` will read of the image.
-  void prefetch_texels(const WideVec3& direction) const;
   Doubles irradiance_guess(const Receivers& receivers) const;
   // Of its light, what lies above twice the mean brightness. An even hemisphere has none.
   double uneven_share() const { return uneven_share_; }

@@ -485,13 +485,6 @@ void Lights::look_at_sky(
   }
 }
 
-void Lights::prefetch_sky(const WideVec3& direction) const {
-  for (const InfiniteLight& light : infinite_) {
-    if (const auto* map = std::get_if<EnvironmentMap>(&light.source))
-      map->prefetch_texels(direction);
-  }
-}
-
 size_t Lights::resident_bytes() const {
   size_t bytes =
       areas_.resident_bytes() + allocated_bytes(lamps_, lamp_traits_, lamp_anchors_, infinite_);

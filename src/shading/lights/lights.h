@@ -133,8 +133,6 @@ class Lights {
   // `from_camera`, are specular rays.
   void look_at_sky(Mask from_camera, Mask spread, const Receivers& from, const WideVec3& direction,
                    const std::function<void(const Emissions&, const LightTraits&)>& see) const;
-  // Prefetches the texels that it will read.
-  void prefetch_sky(const WideVec3& direction) const;
 
   // The table is not counted: it is the caller's.
   size_t resident_bytes() const;
