@@ -43,8 +43,27 @@ Only the options in bold were built.
 | Ferry | 2.45, 2.59 | 0.70 | 0.351, 0.257, 0.221 |
 | Cycles 4.5 | 4.51, 4.87 | 0.54 | 0.341, 0.246, 0.211 |
 
-That is 0.7 of Cycles' time for the same noise, where the aim was a half. Why a sample is noisier is not known. Steps that meet nothing are shaded eight at a time, with no surface, material or light. Each is still cast from the top
+That is 0.7 of Cycles' time for the same noise, where the aim was a half. Steps that meet nothing are shaded eight at a time, with no surface, material or light. Each is still cast from the top
 of the tree. A lower bound on the distance to the nearest triangle would skip many casts and change no bit. It was not tried.
+
+### Why a sample was noisier
+
+Two light samples in five went to the even sky ([cost-of-a-path.md](cost-of-a-path.md)). And red had four fifths of the variance, but led only a third of the walks. Now a channel's odds go by what it reflects.
+These are at 128 x 128 x 32. The rows after the second are each against the second.
+
+| | Relative variance | Of the displayed value | Rays a path |
+|---|---|---|---|
+| Before | 0.648 | 29.1 | 7.75 |
+| The sky's guess times 0.06 | 0.502 | 22.1 | 7.86 |
+| Odds by the inverse root of the decay | 0.380 | 21.2 | 8.69 |
+| By its inverse | 0.373 | 26.5 | 9.51 |
+| By the root of the mean free path | 0.376 | 21.6 | 8.78 |
+| **By (1 - decay)^2 + 0.1, with the sky at a 32nd** | **0.357** | **23.8** | **9.31** |
+| Half of the walks unguided; a tenth | 0.521; 0.536 | 23.9; 22.6 | 9.13; 7.09 |
+| Roulette under a promise of 0.1; 0.4 | 0.500; 0.506 | 22.0; 22.3 | 7.95; 7.68 |
+
+The channels' odds pay in linear light, which the bench measures. After a tone curve, green and blue lose what red gains, and the longer walks are a net cost.
+The bench now gives a variance of 0.345, and 0.34 to 0.38, in three runs, of Cycles' time.
 
 ## Wrong guesses
 
