@@ -6,6 +6,7 @@
 #include "protocol/wire/page_name.h"
 #include "scene/page_cache.h"
 #include "worker/common/context.h"
+#include "worker/storage/partial_textures.h"
 #include "worker/textures/page_fetcher.h"
 
 namespace ferry {
@@ -23,6 +24,7 @@ class PageServer {
   PageServer(const WorkerContext& context, PageCache& cache, PageFetcher& fetcher)
       : context_(context), cache_(cache), fetcher_(fetcher) {}
 
+  void also_serve(PartialTextures& textures) { partial_ = &textures; }
   void serve(const pb::ReadPages& request, Endpoint::Respond respond);
 
  private:
@@ -33,6 +35,7 @@ class PageServer {
     std::string pages;
     // Cache misses, and their offsets in `pages`.
     std::vector<std::pair<PageName, size_t>> lacking;
+    std::vector<std::pair<PageName, size_t>> partial;  // The same, of textures that the disk lacks.
     // The asker may have refused a cached page. If its index is at fault, only the disk shows that.
     bool insists = false;
     std::string error;
@@ -43,17 +46,20 @@ class PageServer {
 
   static void read_lacking(const BlobStore& blobs, std::vector<Call>& calls);
   static void answer(Call& call);
+  void read_partial(Call& call) const;
 
   bool declines(std::span<const PageName> names);
   void serve_as_proxy(const pb::ReadPages& request, Endpoint::Respond respond);
   void answer_from_cache(std::span<const PageName> names, const Endpoint::Respond& respond) const;
   void fill_from_cache(Call& call) const;
   bool is_link_full() const;
+  void enqueue(Call call);
   void start_reading();
   void go_on_reading();
 
   const WorkerContext& context_;
   PageCache& cache_;
+  PartialTextures* partial_ = nullptr;
   PageFetcher& fetcher_;
   Instant allowance_spent_until_;
   Instant last_declined_;
