@@ -11,6 +11,7 @@ DEFAULT_LIMITS = (256, 4096, 3600)
 KEPT_SECONDS_WITHOUT_IMAGE = 300
 # A removal that was never answered may land this much later, and take the images that are done then.
 LATE_SECONDS = 60
+AWAITS_STORE = "waits for the store"  # The note with a whole image whose job is not yet done.
 
 Write = collections.namedtuple("Write", "value start end is_acknowledged")
 Sighting = collections.namedtuple("Sighting", "call state least counts")
@@ -181,7 +182,8 @@ class History:
             if "job" not in call and self.may_have_lost_its_job(call):
                 return
             counts = [count or 0 for count, _ in call["image"]["tiles"]]
-            yield job, None if call["verb"] == "preview" else "done", min(counts), counts
+            is_early = call["verb"] == "preview" or AWAITS_STORE in call["stderr"]
+            yield job, None if is_early else "done", min(counts), counts
         elif call["verb"] == "cancel" and call["exit"] == 0:
             if "is cancelled" in call["stderr"] + call["stdout"]:
                 yield job, "cancelled", None, None

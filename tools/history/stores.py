@@ -36,7 +36,7 @@ class FolderStore:
     def close(self) -> None:
         """Its mounts end with the namespaces."""
 
-    def keys(self) -> list[str]:
+    def listing(self) -> list[str]:
         return [f"{folder}/{name}" for folder, _, names in os.walk(self.folder) for name in names]
 
     @contextlib.contextmanager
@@ -72,7 +72,7 @@ class FolderStore:
                     os.pwrite(file.fileno(), bytes([old[0] ^ 4]), place)
 
         share, flips = dice.choice((0.05, 0.5, 1)), []
-        for number, key in enumerate(sorted(self.keys())):
+        for number, key in enumerate(sorted(self.listing())):
             if dice.random() < share:
                 with contextlib.suppress(FileNotFoundError):
                     os.link(key, link := self.folder / f"garbled-{number}")
@@ -97,7 +97,7 @@ class BucketStore:
     def close(self) -> None:
         self.server.close()
 
-    def keys(self) -> list[str]:
+    def listing(self) -> list[str]:
         keys, query = list[str](), "?list-type=2"
         while True:
             status, body = self.server.request("GET", query)
@@ -136,6 +136,6 @@ def open_store(kind: str | None, folder: pathlib.Path, is_isolated: bool) -> Ite
 
 def blobs_lacking(store: Store, scenes: dict[str, pathlib.Path]) -> dict[str, int]:
     """For each of these baked scenes that is not all there, how many of its blobs have no object."""
-    stored = {key.rpartition("/")[2].partition("-")[0] for key in store.keys() if "/blobs/" in key}
+    stored = {key.rpartition("/")[2].partition("-")[0] for key in store.listing() if "/blobs/" in key}
     counts = {name: sum(blob.name not in stored for blob in scenes[name].glob("blobs/*/*")) for name in scenes}
     return {name: count for name, count in counts.items() if count}

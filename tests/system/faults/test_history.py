@@ -137,3 +137,12 @@ class SickDisks(HistoryTest):
         options = ("--overlap", 0, "--lasting", "hung-disk:worker")
         kinds = self.assert_promises_hold(4, faults, *options, "--grove", 48)
         self.assertEqual(kinds["hang"], 1)
+
+
+class WithAStore(HistoryTest):
+    processors = 4
+
+    def test_the_store_fills_and_then_half_and_all_of_the_workers_are_destroyed(self):
+        faults = ["store-full", "mass-loss", "lose-all-and-leader"]
+        kinds = self.assert_promises_hold(5, faults, "--store", "folder", "--overlap", 0)
+        self.assertEqual((kinds["no workers"], kinds["second loss"]), (1, 0))

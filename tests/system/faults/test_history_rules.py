@@ -114,9 +114,7 @@ def good_record():
     }
 
 
-class Rules(unittest.TestCase):
-    processors = 1
-
+class RulesTest(unittest.TestCase):
     def history(self, edits):
         """Edits map a path such as "status/status/state" to a new value, or to None to delete."""
         record = good_record()
@@ -150,6 +148,10 @@ class Rules(unittest.TestCase):
         for edits in doctorings:
             with self.subTest(edits=edits):
                 self.assertEqual(self.broken(edits), set())
+
+
+class Rules(RulesTest):
+    processors = 1
 
     def test_what_the_promises_allow(self):
         self.assert_allows(

@@ -1,0 +1,58 @@
+"""Each of the history checker's rules for a store is shown a record that breaks it."""
+
+from test_history_rules import KILLED, ORDER, RulesTest, call, event, image, status, submit
+
+
+def no_workers(**fields):
+    period = event("no workers", 91.9, end=92.9, **{"lacking": {}, "jobs": [1], "key": "a"} | fields)
+    return {"no workers": period, "with none": submit(92.1, "a", job=1)}
+
+
+def store_fault(is_outage=False):
+    return {"store fault": event("store fault", 2.9, end=9, key="a", is_outage=is_outage)}
+
+
+class StoreRules(RulesTest):
+    processors = 1
+
+    def test_only_an_image_with_the_note_may_come_before_its_job_is_done(self):
+        early = {"early": call("wait", 85, job=1, image=image(8, 8)), "running": status(86, 1, "running", 8, 8)}
+        self.assert_allows(early | {"early/stderr": "ferry: job 1 waits for the store"})
+        self.assert_breaks("states_are_true", early | {"early/stderr": ""})
+
+    def test_acknowledged_is_stored(self):
+        store = {"settings/store": "folder", "done/status/stored": True}
+        unstored = store | {"done/status/stored": False}
+        garbling = {"fault": event("fault", 50, fault="store-wrong-bytes", node="w1")}
+        self.assert_allows(store | no_workers(), unstored | garbling)
+        self.assert_breaks("acknowledged_is_stored", unstored, store | no_workers(lacking={"quay": 1}))
+
+    def test_no_worker_is_needed(self):
+        refusal = call("wait", 92, job=1, exit=75, stderr="ferry: no worker has tile 0")
+        self.assert_breaks(
+            "no_worker_is_needed",
+            no_workers() | {"wait": refusal},
+            no_workers(jobs=[1, 2]),
+            no_workers() | {"with none": submit(92.1, "a", exit=75, stderr="ferry: no worker is up")},
+        )
+
+    def test_store_trouble_is_told(self):
+        told = {"early listing/farm/store": {"trouble": "it is full"}}
+        self.assert_allows(store_fault(is_outage=True) | told, store_fault())
+        self.assert_breaks(
+            "store_trouble_is_told", store_fault(is_outage=True), {"census/store_trouble": "it is full"}
+        )
+
+    def test_frames_pass_a_failing_store(self):
+        self.assert_breaks("frames_pass_a_failing_store", store_fault() | {"repeat": submit(3, "a", **KILLED)})
+
+    def test_backups_restore(self):
+        restored = call("restored", 95.2, order=ORDER, image=image(8, 8))
+        self.assert_allows({"restore": event("restore", 95.4, complaints=[]), "image": restored})
+        self.assert_breaks("backups_restore", {"restore": event("restore", 95.4, complaints=["wait 1 exited 2"])})
+        self.assert_breaks("images_are_exact", {"image": restored | {"image": image(8, 4)}})
+        self.assert_breaks("commands_end_cleanly", {"image": call("restored", 95.2, order=ORDER)})
+
+    def test_keys_stay_secret(self):
+        self.assert_allows({"search": event("search for keys", 95.2, found_in=[])})
+        self.assert_breaks("keys_stay_secret", {"search": event("search for keys", 95.2, found_in=["w1.log"])})
