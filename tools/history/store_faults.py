@@ -25,29 +25,26 @@ def workers_hold_the_scene(studio: Any) -> bool:
     return bool(farm) and not scenes_short_of_copies(farm, [MAIN_SCENE])
 
 
-def second_fault(nemesis: Any) -> contextlib.AbstractContextManager[Any]:
-    """One that makes the farm need its store, as often as `--overlap` says."""
-    if nemesis.dice.random() >= nemesis.options.overlap:
-        return contextlib.nullcontext()
-    name = nemesis.dice.choice(("mass-loss", "mass-loss", "kill:leader", "empty-disk"))
-    harm: contextlib.AbstractContextManager[Any] = nemesis.inflict(name)
-    return harm
-
-
 def ail(nemesis: Any, ailment: contextlib.AbstractContextManager[None], is_outage: bool) -> Iterator[None]:
     """A frame is rendered meanwhile. In an outage no write succeeds, which the farm must notice."""
     studio = nemesis.studio
     nemesis.await_service()
     render_thumbnail(studio)
     eventually(lambda: workers_hold_the_scene(studio))
-    with ailment:
+    with contextlib.ExitStack() as longer, ailment, contextlib.ExitStack() as shorter:
         start = studio.record.now()
         frame = render_thumbnail(studio)
+        if job := studio.submit(frame["key"]).get("job"):
+            studio.status(job)
         if is_outage:
             eventually(studio.store_trouble, TROUBLE_SECONDS)
         studio.record.add("store fault", start=start, key=frame["key"], is_outage=is_outage)
-        with second_fault(nemesis):
-            yield
+        if nemesis.dice.random() < nemesis.options.overlap:
+            second = nemesis.dice.choice(("mass-loss", "mass-loss", "kill:leader", "empty-disk"))
+            # A thread that a hung mirror holds keeps a killed coordinator's ports, so it restarts afterwards.
+            (longer if second == "kill:leader" else shorter).enter_context(nemesis.inflict(second))
+        yield
+        shorter.close()
         time.sleep(nemesis.dice.choice((0, 3, 8)))
 
 

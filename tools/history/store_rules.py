@@ -23,6 +23,10 @@ def acknowledged_is_stored(history: Any, _: object) -> Violations:
     for call in stored_statuses(history):
         if not call["status"]["stored"]:
             yield call, f"job {call['job']} is done, and not stored"
+    for period in history.of_kind("store fault"):
+        for call in calls_within(history, period) if period["is_outage"] else ():
+            if call.get("status", {}).get("state") == "done" and call["job"] == history.job_of_key.get(period["key"]):
+                yield call, f"job {call['job']} is done, and the store has taken nothing since it began"
     for period in history.of_kind("no workers"):
         if period["lacking"]:
             yield period, f"blobs that the store lacks, by scene: {period['lacking']}"
@@ -54,7 +58,7 @@ def store_trouble_is_told(history: Any, _: object) -> Violations:
 def frames_pass_a_failing_store(history: Any, _: object) -> Violations:
     for period in history.of_kind("store fault"):
         for call in calls_within(history, period):
-            if call.get("key") == period["key"] and call["exit"] != 0:
+            if call.get("key") == period["key"] and not call["detach"] and call["exit"] != 0:
                 yield call, f"a frame of a scene that the workers hold gave no image: {call['stderr']}"
 
 

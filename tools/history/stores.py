@@ -52,13 +52,32 @@ class FolderStore:
             yield
 
     @contextlib.contextmanager
+    def linked(self, keys: list[str]) -> Iterator[list[pathlib.Path]]:
+        """Gives the objects second names, which the farm does not know."""
+        links = []
+        for number, key in enumerate(keys):
+            with contextlib.suppress(FileNotFoundError):
+                os.link(key, link := self.folder / f"link-{number}")
+                links.append(link)
+        yield links
+        for link in links:
+            link.unlink()
+
+    @contextlib.contextmanager
     def full(self) -> Iterator[None]:
+        """What the farm deletes meanwhile frees no room."""
         ballast = self.folder / "ballast"
+
+        def fill() -> None:
+            with contextlib.suppress(OSError), open(ballast, "ab", buffering=0) as file:
+                while file.write(bytes(1 << 20)):
+                    continue
+
         mount("-o", f"remount,size={shutil.disk_usage(self.folder).used + (32 << 20)}", self.folder)
-        with contextlib.suppress(OSError), open(ballast, "wb", buffering=0) as file:
-            while file.write(bytes(1 << 20)):
-                continue
-        yield
+        fill()
+        with self.linked(self.listing()):
+            fill()
+            yield
         ballast.unlink()
         mount("-o", "remount,size=2g", self.folder)
 
@@ -71,17 +90,14 @@ class FolderStore:
                 if old := os.pread(file.fileno(), 1, place):
                     os.pwrite(file.fileno(), bytes([old[0] ^ 4]), place)
 
-        share, flips = dice.choice((0.05, 0.5, 1)), []
-        for number, key in enumerate(sorted(self.listing())):
-            if dice.random() < share:
-                with contextlib.suppress(FileNotFoundError):
-                    os.link(key, link := self.folder / f"garbled-{number}")
-                    flips.append((link, dice.randrange(max(1, link.stat().st_size))))
-                    flip(*flips[-1])
-        yield
-        for link, place in flips:
-            flip(link, place)
-            link.unlink()
+        share = dice.choice((0.05, 0.5, 1))
+        with self.linked([key for key in sorted(self.listing()) if dice.random() < share]) as links:
+            flips = [(link, dice.randrange(max(1, link.stat().st_size))) for link in links]
+            for link, place in flips:
+                flip(link, place)
+            yield
+            for link, place in flips:
+                flip(link, place)
 
 
 class BucketStore:

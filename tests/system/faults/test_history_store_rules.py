@@ -26,6 +26,7 @@ class StoreRules(RulesTest):
         garbling = {"fault": event("fault", 50, fault="store-wrong-bytes", node="w1")}
         self.assert_allows(store | no_workers(), unstored | garbling)
         self.assert_breaks("acknowledged_is_stored", unstored, store | no_workers(lacking={"quay": 1}))
+        self.assert_breaks("acknowledged_is_stored", store | store_fault(is_outage=True) | {"store fault/end": 92})
 
     def test_no_worker_is_needed(self):
         refusal = call("wait", 92, job=1, exit=75, stderr="ferry: no worker has tile 0")
@@ -44,7 +45,7 @@ class StoreRules(RulesTest):
         )
 
     def test_frames_pass_a_failing_store(self):
-        self.assert_breaks("frames_pass_a_failing_store", store_fault() | {"repeat": submit(3, "a", **KILLED)})
+        self.assert_breaks("frames_pass_a_failing_store", store_fault() | {"repeat": submit(3, "a", detach=False, **KILLED)})
 
     def test_backups_restore(self):
         restored = call("restored", 95.2, order=ORDER, image=image(8, 8))
