@@ -28,7 +28,7 @@ std::vector<Bytes> seeds() {
   const StoreKeys keys(0x1234);
   const StoredBlob blob{BlobId::of(bytes_of(std::string_view("blob"))), 77, 9 * kMegabyte};
   return {copy_of(keys.of(blob, 2)), copy_of(keys.of(Pack{5, {{0, 9000}, {17, 12}}})),
-          copy_of(keys.open_pin("nightly"))};
+          copy_of(keys.marker())};
 }
 
 }  // namespace
