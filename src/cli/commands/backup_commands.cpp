@@ -21,13 +21,14 @@ pb::ApiResponse list_backups(FarmClient& farm) {
 }
 
 void change_backup(FarmClient& farm, const std::string& name, pb::BackupChange::Action action) {
+  if (name.empty()) throw BadInput("a backup's name has letters or digits, and this is empty");
   pb::ApiRequest request;
   request.mutable_change_backup()->set_backup(name);
   request.mutable_change_backup()->set_action(action);
   farm.call(request);
 }
 
-void back_up(const BackupOptions& options) {
+void back_up(const BackupOptions& options, bool removes) {
   FarmClient farm = options.farm.connect();
   const pb::ApiResponse listed = list_backups(farm);
   if (options.list) {
@@ -35,7 +36,7 @@ void back_up(const BackupOptions& options) {
       fmt::print("{}  {:>8}  of {}\n", backup.backup(), format_size(backup.bytes()),
                  backup.is_own() ? "this farm" : fmt::format("farm {:016x}", backup.farm()));
     }
-  } else if (!options.name.empty()) {
+  } else if (removes) {
     change_backup(farm, options.name, pb::BackupChange::REMOVE);
     if (std::ranges::count(listed.backups(), options.name, &pb::BackupInfo::backup) == 0)
       throw BadInput("the store has no backup {}", options.name);
@@ -48,19 +49,33 @@ void back_up(const BackupOptions& options) {
   }
 }
 
+// The farm takes a second request for a retry of the first, so only we can tell them apart.
+void restore_backup(const BackupOptions& options) {
+  FarmClient farm = options.farm.connect(FarmOption::Waiting::kForEver);
+  const auto is_the_farms = [&](const pb::BackupInfo& backup) {
+    return backup.is_own() && backup.backup() == options.name;
+  };
+  if (std::ranges::any_of(list_backups(farm).backups(), is_the_farms))
+    throw BadInput(
+        "this farm made backup {}, or has already been restored. To go back to it needs a new farm",
+        options.name);
+  change_backup(farm, options.name, pb::BackupChange::RESTORE);
+  print_note("The farm has the scenes, jobs and images of backup {}.\n", options.name);
+}
+
 }  // namespace
 
 void add_backup_commands(CLI::App& program) {
   const auto options = std::make_shared<BackupOptions>();
   CLI::App& backup = *program.add_subcommand("backup", "Put a farm's records in its store");
   CLI::Option* list = backup.add_flag("--list", options->list, "List the store's backups instead");
-  backup.add_option("--remove", options->name, "Remove this backup instead")
-      ->type_name("NAME")
-      ->excludes(list);
+  CLI::Option* remove = backup.add_option("--remove", options->name, "Remove this backup instead")
+                            ->type_name("NAME")
+                            ->excludes(list);
   options->farm.add_to(backup);
   backup.footer(
       "It prints the backup's name. Until that is removed, the store keeps all that it has now.");
-  backup.callback([options] { back_up(*options); });
+  backup.callback([options, remove] { back_up(*options, remove->count() > 0); });
 
   CLI::App& restore = *program.add_subcommand("restore", "Make a new farm go on from a backup");
   restore.add_option("BACKUP", options->name, "As `ferry backup --list` names it")
@@ -68,11 +83,7 @@ void add_backup_commands(CLI::App& program) {
       ->required();
   options->farm.add_to(restore);
   restore.footer("The farm must be empty, and have the same --store. The old one must be stopped.");
-  restore.callback([options] {
-    FarmClient farm = options->farm.connect(FarmOption::Waiting::kForEver);
-    change_backup(farm, options->name, pb::BackupChange::RESTORE);
-    print_note("The farm has the scenes, jobs and images of backup {}.\n", options->name);
-  });
+  restore.callback([options] { restore_backup(*options); });
 }
 
 }  // namespace ferry

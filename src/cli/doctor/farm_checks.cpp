@@ -155,10 +155,12 @@ void check_workers(const pb::FarmInfo& farm, Findings& findings) {
   const auto writers = std::ranges::count_if(farm.workers(), can_write);
   const std::string summary =
       fmt::format("{} of {} are up, and {} can write", up, farm.workers_size(), writers);
-  if (writers < std::clamp(farm.workers_size(), 1, 2)) {
+  if (farm.has_store() && writers == 0) {
+    findings.warning("workers", summary + ", so jobs wait", "Start workers, or free their disks");
+  } else if (!farm.has_store() && writers < std::clamp(farm.workers_size(), 1, 2)) {
     findings.problem("workers", summary + ", so new jobs are refused",
                      "Start workers, or free their disks");
-  } else if (count_domains(farm, can_write) == 1 &&
+  } else if (!farm.has_store() && count_domains(farm, can_write) == 1 &&
              count_domains(farm, [](const Worker&) { return true; }) > 1) {
     findings.problem("workers", summary + ", all in one failure domain, so new jobs are refused",
                      "Start one in another, or `ferry forget` those that have left for good");

@@ -67,13 +67,22 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
 }
 
 void BackupApi::make(const std::string& name) {
+  if (const std::optional<std::string> why = maker_.take_failure(name))
+    throw RefusedForNow("the backup was given up, since the store did not take it: {}", *why);
+  if (!context_.store.is_listed()) throw NotYetKnown("the store is being listed");
+  // A record says only that some store once had it.
   for (const auto& [id, scene] : library_.scenes()) {
-    if (scene.is_held() && !scene.record().is_stored())
-      throw RefusedForNow("the store has yet to take scene {}", scene.record().name());
+    const bool was_stored = scene.is_readable() && scene.record().is_stored() &&
+                            scene.record().state() == pb::SceneRecord::HELD;
+    if (scene.is_saved() || !(scene.is_held() || was_stored)) continue;
+    if (scene.is_stored()) throw NotYetKnown("the store is being checked for every scene");
+    throw RefusedForNow(
+        "the store has yet to take scene {}; if no worker has it, push it again or remove it",
+        scene.record().name());
   }
   for (const auto& [number, job] : board_.jobs()) {
     if (job.record().ending() == pb::JobRecord::DONE && !job.record().transient() &&
-        job.is_at_hand() && !job.record().is_stored())
+        job.is_at_hand() && !(job.record().is_stored() && job.is_stored()))
       throw RefusedForNow("the store has yet to take the image of job {}", number);
   }
   maker_.begin(name);

@@ -2,6 +2,7 @@
 
 #include <regex>
 
+#include "base/utf8.h"
 #include "store/objects/folder_objects.h"
 #include "store/objects/s3_objects.h"
 #include "store/objects/threaded_store.h"
@@ -28,6 +29,7 @@ std::string normal_store_location(const std::string& location) {
   std::string normal = location;
   if (is_folder) normal = std::filesystem::absolute(location).lexically_normal();
   while (normal.size() > 1 && normal.ends_with('/')) normal.pop_back();
+  if (as_utf8(normal) != normal) throw BadInput("a store's whole path must be in UTF-8");
   if (is_folder || (normal.size() <= kLongestS3Location && std::regex_match(normal, kS3Location))) {
     return normal;
   }

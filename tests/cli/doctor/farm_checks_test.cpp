@@ -80,6 +80,12 @@ TEST_F(FarmChecks, TheLossOfOneOfTwoDomainsIsAProblem) {
   expect(Verdict::kProblem, "all in one failure domain, so new jobs are refused");
 }
 
+TEST_F(FarmChecks, AFarmWithAStoreTakesJobsWithNoWorker) {
+  farm().mutable_store()->set_location("/mnt/share");
+  farm().clear_workers();
+  expect(Verdict::kWarning, "so jobs wait");
+}
+
 TEST_F(FarmChecks, AJobThatNobodyPausedIsAProblem) {
   pb::JobInfo& job = *farm().add_jobs();
   job.set_state(pb::JobInfo::PAUSED);

@@ -123,7 +123,7 @@ TEST(StoreLocation, HasOneSpelling) {
   EXPECT_EQ(normal_store_location("here"), (fs::current_path() / "here").string());
   for (const char* bad :
        {"", "s3://", "s3:/bucket", "gs://bucket", "s3://Bucket", "s3://bucket/../a",
-        "s3://bucket/a?b", "s3://key:secret@bucket", "s3://bucket/a//b"}) {
+        "s3://bucket/a?b", "s3://key:secret@bucket", "s3://bucket/a//b", "/mnt/caf\xe9"}) {
     EXPECT_THROW(normal_store_location(bad), BadInput) << bad;
   }
 }
