@@ -73,6 +73,7 @@ void BackupApi::make(const std::string& name) {
   // A record says only that some store once had it.
   for (const auto& [id, scene] : library_.scenes()) {
     const bool was_stored = scene.is_readable() && scene.record().is_stored() &&
+                            !scene.record().removed() &&
                             scene.record().state() == pb::SceneRecord::HELD;
     if (scene.is_saved() || !(scene.is_held() || was_stored)) continue;
     if (scene.is_stored()) throw NotYetKnown("the store is being checked for every scene");
