@@ -52,6 +52,8 @@ TEST(HttpServer, EveryRequestAndItsAnswerSurviveTheTrip) {
       {"pixels { job: 7 tiles: [1, 2] }", "pixels { tile: 2 data: 'z' }"},
       {"denoise { job: 7 worker: 'w' block { side: 2 exposure: 0.5 } }", "pixels { tile: 2 }"},
       {"tidy {}", "farm { term: 2 }"},
+      {"backups {}", "backups { backup: 'b' farm: 2 }"},
+      {"change_backup { backup: 'b-1' action: RESTORE }", "status: CONFLICT"},
       {"farm {}", "farm { workers { up: true } }"},
       {"coordinator {}", "coordinator { term: 3 }"},
       {"job { job: 1 }", "status: REFUSED_FOR_NOW message: 'full'"},
