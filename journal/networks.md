@@ -45,3 +45,4 @@ which doubled `range` and all that uses it. Hex tiling and `unifiednoise` are he
 - A primvar that is constant over a face does not arrive exactly: the weighted sum of three equal corners may be a rounding off, and `floor` then gives the face before. Where its gradient is zero, a corner is read.
 - A prototype's space is not always the one that its source gave. A far mesh in it is rounded about an anchor, so its material's object space moves with it (`MaterialTable::about`).
 - A program first counted toward `--region-size`. One that was larger than that cut its mesh into regions of one triangle, each with the whole program.
+- A computed displacement first gave every prim 260,000 triangles. Its heights are now sampled at 256 places, and the count is halved for as long as the chords stay close to them.

@@ -42,6 +42,12 @@ Rgba bilinear(const TexelImage& image, Vec2f position, Wrap wrap) {
   return between(row(top), row(top + 1), y - top);
 }
 
+Vec2f center_of(uint32_t x, uint32_t y, uint32_t width, uint32_t height) {
+  return {(static_cast<float>(x) + 0.5f) / static_cast<float>(width),
+          (static_cast<float>(y) + 0.5f) / static_cast<float>(height)};
+}
+
+// It goes along each row in turn.
 template <typename ColorAt>
 TexelImage draw(uint32_t width, uint32_t height, TextureUse use, const ColorAt& color_at) {
   constexpr TexelFormat kFormats[] = {TexelFormat::kRgbe, TexelFormat::kFloat,
@@ -50,9 +56,7 @@ TexelImage draw(uint32_t width, uint32_t height, TextureUse use, const ColorAt& 
   image.texels.reserve(size_t{width} * height);
   for (uint32_t y = 0; y < height; ++y) {
     for (uint32_t x = 0; x < width; ++x) {
-      const Vec2f center = {(static_cast<float>(x) + 0.5f) / static_cast<float>(width),
-                            (static_cast<float>(y) + 0.5f) / static_cast<float>(height)};
-      const Rgb color = color_at(x, y, center);
+      const Rgb color = color_at(x, y, center_of(x, y, width, height));
       const Rgb kept = is_finite(color) ? color : Rgb{};
       image.texels.push_back(encode_texel(image.format, {kept, kept.r}));
     }
@@ -67,21 +71,29 @@ TexelImage evaluate(const Inputs& inputs, const TexelFunction& function, Texture
   for (size_t i = 0; i < inputs.size(); ++i) {
     if (inputs[i].pattern) images[i] = inputs[i].pattern->source.load();
   }
-  std::vector<Rgba> texels(inputs.size());
-  return draw(width, height, use, [&](uint32_t x, uint32_t y, Vec2f center) {
-    const auto texel = [&](size_t i) -> Rgba {
-      const Texture& input = inputs[i];
-      if (!input.pattern) return {Rgb::gray(1)};
-      if (in_place && images[i].width == width && images[i].height == height)
-        return images[i].at(x, y);
-      const Vec2f position = in_place ? center : input.transform.point(kFlipV.point(center));
-      return bilinear(images[i], position, input.wrap);
-    };
-    for (size_t i = 0; i < inputs.size(); ++i) {
-      texels[i] = texel(i);
-      texels[i].color *= inputs[i].factor;
+  const auto texel = [&](size_t i, uint32_t x, uint32_t y) -> Rgba {
+    const Texture& input = inputs[i];
+    if (!input.pattern) return {Rgb::gray(1)};
+    if (in_place && images[i].width == width && images[i].height == height)
+      return images[i].at(x, y);
+    const Vec2f center = center_of(x, y, width, height);
+    const Vec2f position = in_place ? center : input.transform.point(kFlipV.point(center));
+    return bilinear(images[i], position, input.wrap);
+  };
+  std::vector<Rgba> texels(inputs.size() * width);
+  std::vector<Rgb> row(width);
+  const auto compute_row = [&](uint32_t y) {
+    for (uint32_t x = 0; x < width; ++x) {
+      for (size_t i = 0; i < inputs.size(); ++i) {
+        const auto [color, alpha] = texel(i, x, y);
+        texels[x * inputs.size() + i] = {color * inputs[i].factor, alpha};
+      }
     }
-    return function(texels);
+    function(texels, row);
+  };
+  return draw(width, height, use, [&](uint32_t x, uint32_t y, Vec2f) {
+    if (x == 0) compute_row(y);
+    return row[x];
   });
 }
 
@@ -146,7 +158,9 @@ Texture combine(std::string_view operation, TextureUse use, const TexelFunction&
   if (first == inputs.end()) {
     std::vector<Rgba> constants;
     for (const Texture& input : inputs) constants.push_back({input.factor});
-    return {function(constants)};
+    Rgb result;
+    function(constants, {&result, 1});
+    return {result};
   }
 
   const bool in_place = aligned(inputs);
@@ -186,8 +200,9 @@ Texture combine(std::string_view operation, TextureUse use, const TexelFunction&
 Texture combine(std::string_view operation, TextureUse use,
                 const std::function<Rgb(Rgb, Rgb, Rgb)>& function, const Texture& a,
                 const Texture& b, const Texture& c) {
-  const auto of_colors = [function](std::span<const Rgba> texels) {
-    return function(texels[0].color, texels[1].color, texels[2].color);
+  const auto of_colors = [function](std::span<const Rgba> texels, std::span<Rgb> results) {
+    for (size_t i = 0; i < results.size(); ++i)
+      results[i] = function(texels[3 * i].color, texels[3 * i + 1].color, texels[3 * i + 2].color);
   };
   return combine(operation, use, of_colors, {a, b, c});
 }

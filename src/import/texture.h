@@ -37,7 +37,8 @@ inline constexpr UvTransform kFlipV{{1, 0}, {0, -1}, {0, 1}};
 // beyond Rec. 709, and is only ever computed from others.
 enum class TextureUse { kColor, kNumber, kCoverage, kWideColor };
 
-using TexelFunction = std::function<Rgb(std::span<const Rgba>)>;
+// Fills in some results. For each in turn, it is given a texel of every input.
+using TexelFunction = std::function<void(std::span<const Rgba>, std::span<Rgb>)>;
 
 // A function of textures, texel by texel. `operation` names it, with any parameters that it has,
 // since a push takes two results with the same operation and inputs to be equal. It is exact if the

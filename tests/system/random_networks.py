@@ -55,17 +55,19 @@ def network(stage, name):
 
 
 def painted(stage, look):
-    """Sixteen points, as a grid of faces, as strands, or by themselves. They may have instances, each with a primvar of its own."""
+    """A grid of faces, some strands, or some points. They may have instances, each with a primvar of its own."""
     grid = numpy.stack([*numpy.meshgrid(*[numpy.linspace(-1, 1, 4)] * 2), stage.random.normal(0, 0.2, (4, 4))], -1)
     corners = [first + step for first in (0, 1, 2, 4, 5, 6, 8, 9, 10) for step in (0, 1, 5, 4)]
     scheme = f'uniform token subdivisionScheme = "{stage.one_of("none", "catmullClark")}"'
     kind, counts, *body = stage.one_of(
         *[("Mesh", (1, 9, 16, 36), f"int[] faceVertexCounts = {[4] * 9}", f"int[] faceVertexIndices = {corners}", scheme)] * 2,
         ("BasisCurves", (1, 4, 16), "int[] curveVertexCounts = [4, 4, 4, 4]", "float[] widths = [0.3]"),
-        ("Points", (1, 1, 16), "float[] widths = [0.5]"),
+        ("Points", (1, 1, 20), "float[] widths = [0.5]"),
     )
-    body.append(stage.samples("point3f[] points", grid.reshape(-1, 3), 0.05))
-    body.append(f'texCoord2f[] primvars:st = {list(map(tuple, grid.reshape(-1, 3)[:, :2].tolist()))} (interpolation = "vertex")')
+    points = stage.random.uniform(-1, 1, (20, 3)) if kind == "Points" else grid.reshape(-1, 3)
+    body.append(stage.samples("point3f[] points", points, 0.05))
+    if kind != "Points":  # Each would be a mesh, and slow to bake.
+        body.append(f'texCoord2f[] primvars:st = {list(map(tuple, points[:, :2].tolist()))} (interpolation = "vertex")')
     for rate, count in zip(RATES, counts, strict=False):
         rows = list(map(tuple, stage.random.random((count, 3)).tolist()))
         body.append(f'float3[] primvars:{rate} = {rows} (interpolation = "{rate}")')

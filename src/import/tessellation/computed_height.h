@@ -1,5 +1,6 @@
 #pragma once
 
+#include "import/tessellation/face_list.h"
 #include "import/tessellation/height_store.h"
 #include "import/tessellation/patch.h"
 
@@ -9,7 +10,9 @@ namespace ferry {
 double height_near(const PatchPoint& point, size_t parameter, float step,
                    const Displacement& displacement, Vec2<double> tile, HeightReader& heights);
 
-// For a displacement that has no image to say how fine it is.
-double edge_length_without_image(const Cage& cage);
+// The longest edge along which the cage's displacements that have programs neither stray from a
+// chord, nor turn, by more than those, wherever it samples them. It is infinite if there are none.
+double edge_length_for_programs(const Cage& cage, const FaceList& faces, double most_stray,
+                                double most_turn);
 
 }  // namespace ferry

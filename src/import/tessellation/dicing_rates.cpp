@@ -21,6 +21,10 @@ constexpr double kMostTurn = radians(15.0);
 constexpr double kShortestBentLine = 0x1p-19;
 // For each image, where a displacement gives no length for its edges.
 constexpr double kMostDisplacedTriangles = 1 << 21;
+// For a height that a program computes. They are looser, since they must hold at its roughest
+// place.
+constexpr double kMostComputedStray = 4 * kMostStray;
+constexpr double kMostComputedTurn = 4 * kMostTurn;
 
 double length_of(Vec2f v) { return length(Vec3d{v.x, v.y, 0}); }
 
@@ -37,11 +41,8 @@ DicingRates::DicingRates(const Cage& cage, const FaceList& faces)
   for (const uint32_t point : cage.face_points) box.add(cage.points[point]);
   size_ = length(to_double(box.upper) - to_double(box.lower));
 
-  const auto is_computed = [](const CagePart& part) {
-    return part.displacement && part.displacement->program;
-  };
-  if (std::ranges::any_of(cage.parts, is_computed))
-    computed_edge_ = edge_length_without_image(cage);
+  computed_edge_ =
+      edge_length_for_programs(cage, faces, kMostComputedStray * size_, kMostComputedTurn);
 
   double triangles = 0;
   std::set<const ImageSource*> images;

@@ -15,4 +15,7 @@ void output_polygons(const Cage& cage, const MeshOutput& output);
 // Returns the surface of a cage of triangles, which must outlive it.
 std::unique_ptr<PatchSource> flat_surface(const Cage& triangles);
 
+// The triangle of three corners in a row.
+Patch flat_patch(const Cage& cage, size_t first_corner, size_t key);
+
 }  // namespace ferry

@@ -34,20 +34,29 @@ uint16_t detail_of(Operation operation, const Json& json) {
   return static_cast<uint16_t>(ProgramOutput::kNormal) + place_of(json, kOutputs);
 }
 
+// Of up to eight results.
 class TexelSurroundings final : public Surroundings {
  public:
-  explicit TexelSurroundings(std::span<const Rgba> texels) : texels_(texels) {}
+  TexelSurroundings(std::span<const Rgba> texels, size_t images, std::span<Rgb> results)
+      : texels_(texels), images_(images), results_(results) {}
 
   void perform(const ProgramStep& step, const StepOperands& in, std::span<Floats> out) override {
-    if (step.operation == Operation::kStore) stored = {in[0][0], in[1][0], in[2][0]};
-    if (step.operation != Operation::kTexel || step.detail >= texels_.size()) return;
-    for (int channel = 0; channel < 4; ++channel) out[channel] = texels_[step.detail][channel];
+    if (step.operation == Operation::kStore) {
+      for (int lane = 0; lane < std::ssize(results_); ++lane)
+        results_[lane] = {in[0][lane], in[1][lane], in[2][lane]};
+    }
+    if (step.operation != Operation::kTexel || step.detail >= images_) return;
+    for (int channel = 0; channel < 4; ++channel) {
+      out[channel] = gather([&](int lane) {
+        return texels_[min<size_t>(lane, results_.size() - 1) * images_ + step.detail][channel];
+      });
+    }
   }
-
-  Rgb stored;
 
  private:
   std::span<const Rgba> texels_;
+  size_t images_;
+  std::span<Rgb> results_;
 };
 
 }  // namespace
@@ -70,10 +79,14 @@ std::shared_ptr<const Program> read_program(const Json& steps) {
   return std::make_shared<const Program>(std::move(writer).finish());
 }
 
-Rgb run_on_texels(const Program& program, std::span<const Rgba> texels) {
-  TexelSurroundings surroundings(texels);
-  run_program(program.steps(), surroundings);
-  return surroundings.stored;
+void run_on_texels(const Program& program, std::span<const Rgba> texels, std::span<Rgb> results) {
+  const size_t images = texels.size() / results.size();
+  for (size_t first = 0; first < results.size(); first += kLaneCount) {
+    TexelSurroundings surroundings(
+        texels.subspan(first * images), images,
+        results.subspan(first, min<size_t>(kLaneCount, results.size() - first)));
+    run_program(program.steps(), surroundings);
+  }
 }
 
 }  // namespace ferry::usd

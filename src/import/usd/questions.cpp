@@ -38,7 +38,8 @@ json answer(const Json& question) {
   if (const Json file = question["file"]) return describe_image(file);
   if (const Json name = question["name"]) return describe(find_source_space(name.text()));
   if (const Json steps = question["steps"]) {
-    const Rgb value = run_on_texels(*read_program(steps), {});
+    Rgb value;
+    run_on_texels(*read_program(steps), {}, {&value, 1});
     return {value.r, value.g, value.b};
   }
   SourceSpace space;

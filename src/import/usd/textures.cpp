@@ -44,9 +44,13 @@ TexelImage read_sky(const Json& file) {
     const std::shared_ptr<const Program> program = read_program(steps);
     const TexelFormat format =
         file["is_wide"].boolean_or(false) ? TexelFormat::kWideRgbe : TexelFormat::kRgbe;
-    for (uint32_t& texel : image.texels) {
-      const Rgba value = decode_texel(image.format, texel);
-      texel = encode_texel(format, {run_on_texels(*program, {&value, 1})});
+    std::vector<Rgba> row(image.width);
+    std::vector<Rgb> results(image.width);
+    for (uint32_t y = 0; y < image.height; ++y) {
+      for (uint32_t x = 0; x < image.width; ++x) row[x] = image.at(x, y);
+      run_on_texels(*program, row, results);
+      for (size_t next = size_t{y} * image.width; const Rgb color : results)
+        image.texels[next++] = encode_texel(format, {color});
     }
     image.format = format;
   }
@@ -62,8 +66,8 @@ Layer Textures::read(const Json& json, TextureUse use) {
   Texture texture = sources[0];
   if (const Json steps = json["steps"]) {
     const std::shared_ptr<const Program> program = read_program(steps);
-    const auto run = [program](std::span<const Rgba> texels) {
-      return run_on_texels(*program, texels);
+    const auto run = [program](std::span<const Rgba> texels, std::span<Rgb> results) {
+      run_on_texels(*program, texels, results);
     };
     if (json["is_field"].boolean_or(false)) use = TextureUse::kNumber;
     if (json["is_wide"].boolean_or(false)) use = TextureUse::kWideColor;

@@ -67,9 +67,9 @@ class VolumeField {
     if (!std::ranges::all_of(floats, [](float value) { return std::isfinite(value); }))
       throw BadInput("a voxel is not a number");
     std::array<Rgb, vdb::kCubePoints> field;
+    std::vector<Rgba> all(cube.points * grids_.size());
     for (size_t point = 0; point < cube.points; ++point) {
-      if (floats.last(cube.points)[point] == 0) continue;
-      std::array<Rgba, vdb::kMostFields> given;
+      const std::span given = std::span(all).subspan(point * grids_.size());
       for (size_t grid = 0, at = point; grid < grids_.size(); ++grid) {
         const size_t channels = reader.header().channels[grid];
         const size_t step = channels == 1 ? 0 : cube.points;
@@ -77,8 +77,11 @@ class VolumeField {
                        channels == 1 ? floats[at] : 1};
         at += channels * cube.points;
       }
-      field[point] =
-          program_ ? run_on_texels(*program_, given) : Rgb{given[0][0], given[0][1], given[0][2]};
+      field[point] = given[0].color;
+    }
+    if (program_) run_on_texels(*program_, all, std::span(field).first(cube.points));
+    for (size_t point = 0; point < cube.points; ++point) {
+      if (floats.last(cube.points)[point] == 0) field[point] = {};
     }
     voxels.add(lower, std::span(field).first(cube.points), size);
   }

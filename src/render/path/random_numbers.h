@@ -19,6 +19,7 @@ inline constexpr uint32_t kFibreNumbers = 2561;
 inline constexpr uint32_t kCollisionNumbers = 2562;
 inline constexpr uint32_t kWalkNumbers = 3073;
 inline constexpr uint32_t kRoundingNumbers = 3074;
+inline constexpr uint32_t kNetworkNumbers = 3585;
 // Those serve for 256 vertices and panes. A longer path takes a new set of groups for each 256.
 inline constexpr int kBitsOfNumbers = 12;
 // Each step of a walk, and each crossing in a volume, takes a set beyond all those.

@@ -25,7 +25,7 @@ WideVec3 NetworkInputs::operator[](ProgramInput input) const {
       return select(dot(along, surfaces_.uvs.u_gradient) < 0, -along, along);
     }
     case kBitangent: return bitangent();
-    case kView: return hits_.rays.direction;
+    case kView: return hits_.packet.ray.direction;
     case kFirstStep: return step(0);
     case kSecondStep: return step(1);
     case kWidth: return {hits_.cones.width, hits_.cones.width, hits_.cones.width};
@@ -41,14 +41,21 @@ WideVec3 NetworkInputs::operator[](ProgramInput input) const {
   }
 }
 
+// The first few choices where the camera's ray lands are spread evenly over a pixel's samples.
 Floats NetworkInputs::random(uint16_t salt) const {
-  return gather([&](int lane) {
-    const auto words = std::bit_cast<std::array<uint64_t, 3>>(
-        std::array{in_lane(hits_.rays.origin, lane), in_lane(hits_.rays.direction, lane)});
-    const Vec3f excess = in_lane(hits_.rays.excess, lane);
+  const Floats hashed = gather([&](int lane) {
+    const auto words = std::bit_cast<std::array<uint64_t, 3>>(std::array{
+        in_lane(hits_.packet.ray.origin, lane), in_lane(hits_.packet.ray.direction, lane)});
+    const Vec3f excess = in_lane(hits_.packet.ray.excess, lane);
     return unit_float(hash_of(words[0], words[1], words[2],
                               bits_of(excess.x + excess.y + excess.z + 0.0f), salt));
   });
+  const Packet& packet = hits_.packet;
+  const Mask is_first = packet.bounce == 0 && gather([&](int lane) {
+                          return packet.paths[lane]->role == PathRay::Role::kPath;
+                        });
+  if (salt >= 4 || !any(is_first)) return hashed;
+  return select(is_first, packet.sampler(hits_.frame).draw(kNetworkNumbers)[salt], hashed);
 }
 
 WideVec3 NetworkInputs::object_position() const {

@@ -8,12 +8,14 @@ namespace ferry {
 class NetworkInputs {
  public:
   // `networks` has one for every lane, even for those whose results will not be used.
-  NetworkInputs(const NetworkHits& hits, const PerLane<const RegionNetwork*>& networks,
-                Vec3d origin_of_scene)
-      : hits_(hits), surfaces_(hits.surfaces), networks_(networks), origin_(origin_of_scene) {}
+  NetworkInputs(const NetworkHits& hits, const PerLane<const RegionNetwork*>& networks)
+      : hits_(hits),
+        surfaces_(hits.surfaces),
+        networks_(networks),
+        origin_(hits.frame.scene->origin()) {}
 
   WideVec3 operator[](ProgramInput input) const;
-  // It depends on the ray alone, so a hit that is shaded again gets the same.
+  // It depends on the path alone, so a hit that is shaded again gets the same.
   Floats random(uint16_t salt) const;
 
  private:

@@ -13,11 +13,11 @@ namespace {
 class HitSurroundings final : public Surroundings {
  public:
   HitSurroundings(Mask lanes, const NetworkHits& hits, const NetworkInputs& inputs,
-                  const SceneIndex& scene, Texturing& texturing, TexturedSurfaces& result)
+                  Texturing& texturing, TexturedSurfaces& result)
       : lanes_(lanes),
         hits_(hits),
         inputs_(inputs),
-        scene_(scene),
+        scene_(*hits.frame.scene),
         texturing_(texturing),
         result_(result) {}
 
@@ -160,8 +160,8 @@ bool are_equal(std::span<const ProgramStep> a, std::span<const ProgramStep> b) {
 
 }  // namespace
 
-Mask apply_networks(Mask lanes, const NetworkHits& hits, const SceneIndex& scene,
-                    Texturing& texturing, TexturedSurfaces& result) {
+Mask apply_networks(Mask lanes, const NetworkHits& hits, Texturing& texturing,
+                    TexturedSurfaces& result) {
   const Surfaces& surfaces = hits.surfaces;
   uint32_t waiting = lanes.bits();
   const ScopedActivity doing(Activity::kTextures);
@@ -174,7 +174,7 @@ Mask apply_networks(Mask lanes, const NetworkHits& hits, const SceneIndex& scene
     networks[lane] = &region.networks[surfaces.materials[lane]->network - 1];
     programs[lane] = networks[lane]->program.among(region.program_steps);
   }
-  const NetworkInputs inputs(hits, networks, scene.origin());
+  const NetworkInputs inputs(hits, networks);
   result.coat_normal = surfaces.smooth_normal;
   Mask lacking;
   while (waiting != 0) {
@@ -183,7 +183,7 @@ Mask apply_networks(Mask lanes, const NetworkHits& hits, const SceneIndex& scene
     for (const int lane : Bits(waiting)) {
       if (are_equal(programs[lane], program)) alike |= 1U << lane;
     }
-    HitSurroundings surroundings(Mask::of_bits(alike), hits, inputs, scene, texturing, result);
+    HitSurroundings surroundings(Mask::of_bits(alike), hits, inputs, texturing, result);
     run_program(program, surroundings);
     lacking = lacking || surroundings.lacking();
     waiting &= ~alike;

@@ -1,13 +1,14 @@
 #pragma once
 
-#include "render/shade/texturing.h"
+#include "render/shade/packet.h"
 
 namespace ferry {
 
 // Eight rays that have landed on surfaces, as a shading network sees them.
 struct NetworkHits {
+  const Frame& frame;
   const Surfaces& surfaces;
-  const WideRay& rays;
+  const Packet& packet;
   const RayCones& cones;
 };
 
@@ -20,7 +21,7 @@ inline Mask with_networks(const Surfaces& surfaces) {
 //
 // Returns the lanes that lacked a page. Such a lookup gives zero, and the program goes on. So all
 // the pages that depend on no other are asked for at once, and a parked hit never grows.
-Mask apply_networks(Mask lanes, const NetworkHits& hits, const SceneIndex& scene,
-                    Texturing& texturing, TexturedSurfaces& result);
+Mask apply_networks(Mask lanes, const NetworkHits& hits, Texturing& texturing,
+                    TexturedSurfaces& result);
 
 }  // namespace ferry

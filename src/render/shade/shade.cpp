@@ -228,8 +228,8 @@ Mask Shader::apply_materials(const Packet& packet, const Surfaces& surfaces,
   Mask lacking = texturing_.apply(texels, packet.live, surfaces, surfaces_);
   if (const Mask lanes = packet.live && with_networks(surfaces); any(lanes)) {
     const RayCones cones = cones_of(frame_, packet, surfaces);
-    lacking = lacking || apply_networks(lanes, {surfaces, packet.ray, cones}, *frame_.scene,
-                                        texturing_, surfaces_);
+    lacking =
+        lacking || apply_networks(lanes, {frame_, surfaces, packet, cones}, texturing_, surfaces_);
   }
   if (!frame_.materials.empty()) {
     for (const int lane : packet.live) {

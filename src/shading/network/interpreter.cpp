@@ -38,7 +38,7 @@ Floats power(Floats base, Floats exponent) {
 
 template <typename Record>
 void put_all(const Record& record, std::span<Floats> results) {
-  using Numbers = std::array<Floats, sizeof(Record) / sizeof(Floats)>;
+  using Numbers = std::array<Floats, sizeof(Record) / (kLaneCount * sizeof(float))>;
   std::ranges::copy(std::bit_cast<Numbers>(record), results.begin());
 }
 

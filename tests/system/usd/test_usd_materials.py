@@ -353,7 +353,7 @@ class MaterialX(MaterialTest):
             return glowing(name, RED).replace('def Shader "surface"', f'{own}\n{other}def Shader "surface"')
 
         stage = self.row_of(
-            with_both("m0", STANDARD), with_both("m1", "ND_lama_surface"), material("m2", "PxrSurface")
+            with_both("m0", STANDARD), with_both("m1", "ND_undefined_surface"), material("m2", "PxrSurface")
         )
         self.assert_row(self.emission(stage, "--allow", "shading-networks,renderer-nodes"), [GREEN, RED, BLACK])
         self.assert_warned_once("/m1/other: ", "UsdPreviewSurface")

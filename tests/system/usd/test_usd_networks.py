@@ -170,6 +170,13 @@ class CutOutsAndDisplacements(NetworkTest):
             found = numpy.stack([image["position.Z"], image["normal.X"] / image["normal.Z"]], -1)
             self.assert_picture(found, (X / 8) ** 2, -X / 32)
 
+    def test_a_displacement_has_as_many_triangles_as_it_needs(self):
+        counts = []
+        for repeats in (1, 6, 100):
+            look = self.displaced(shader("y", "ND_noise2d_float", "float amplitude = 0.05"))
+            counts.append(self.info(self.stage(look, square("s", 0, 0, bound("/m"), uv_size=repeats)))["triangles"])
+        self.assertTrue(counts[0] < 2000 < counts[1] < 50_000 < counts[2] < 500_000, counts)
+
     def test_neither_can_read_what_only_a_hit_has(self):
         facing = shader("y", "ND_facingratio_float")
         for what, look in (("displacement", self.displaced(facing)), ("cut-out", material("m", STANDARD, "color3f opacity <- y.out", nodes=[facing]))):

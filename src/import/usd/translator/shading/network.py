@@ -132,8 +132,8 @@ class Network:
 
     def chance(self, probability):
         """One at that share of the hits, and zero at the rest. Each call is independent of the others."""
-        self._chances += 1
         random = values.step("random", [], self._chances, needs_hit=True)
+        self._chances += 1
         return values.subtract(1, values.apply("at_least", random, probability))
 
     def evaluate(self, link):
