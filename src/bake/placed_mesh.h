@@ -66,6 +66,7 @@ class PlacedMesh {
 
   const Mesh& mesh_;
   MeshSpans spans_;
+  std::vector<Majorant> majorants_;
   const Transform& transform_;
   MaterialTable& materials_;
   MaterialTable::Entry material_;
