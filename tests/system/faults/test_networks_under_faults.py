@@ -1,8 +1,13 @@
-"""Lookups that wait for one another, on a farm that loses a worker while they wait."""
+"""Shading networks on a farm: their bake, and lookups that wait for one another while a worker dies."""
+
+import json
+import unittest.mock
 
 import numpy
 import OpenImageIO
 
+import random_networks
+import random_stages
 from farm import FarmTest
 from usd_stages import CAMERA, bound, material, shader, square
 
@@ -36,3 +41,17 @@ class DependentLookups(FarmTest):
         self.farm.kill(self.farm.processes("worker")[0])
         self.ferry("wait", job, "-o", "out.exr")
         self.assert_same_image("out.exr", self.reference(*arguments))
+
+
+class Pushes(FarmTest):
+    processors = 2
+
+    def test_the_farm_bakes_networks_and_tables_as_one_machine_does(self):
+        self.wheel_python("usd")
+        self.start_farm(2)
+        for seed in (101, 104):
+            with unittest.mock.patch.object(random_stages, "MAKERS", [random_networks.painted]):
+                source = random_stages.RandomStage(seed, self.folder, seed % 2 == 0).source
+            self.ferry("bake", source, "-o", "baked", "--region-size", "256KB")
+            pushed = self.ferry("push", source, "--region-size", "256KB")
+            self.assertIn(json.loads(self.ferry("info", "baked", "--json").stdout)["id"], pushed.stdout + pushed.stderr)
