@@ -35,10 +35,14 @@ Maths on images that are laid alike is still baked: it is one lookup where a pro
 | Triplanar | 3.0 | 3.1 |
 | Hex tiling | 3.0 | 3.2 |
 
-The speed guards, whose scenes have no network, all held.
+Baking maths into an image of 2,048 x 2,048 took 0.5 to 1.5 CPU seconds before. The interpreter took 1.0 to 2.6 for one texel at a time, and takes 0.9 to 1.1 for eight. A `range` or a `colorcorrect` that
+only scales is no longer seen to be linear, so its image is now computed where it was shared.
 
 **Checked** against MaterialX's own GLSL, run by Mesa's software driver, in 1,240 cases. That found one fault: the compiler took a power of one for its base, though a negative base gives zero,
 which doubled `range` and all that uses it. Hex tiling and `unifiednoise` are held only to 0.03, since their own hashes magnify a rounding by thousands.
+
+Ten of Blender 4.5's node trees were exported and set beside Cycles: checkers, a hue, object coordinates, a computed alpha, and four mixes of unlike shaders. In nine, each channel's mean was within 0.011. The tenth is a
+Noise Texture, which Blender exports as another noise.
 
 **Wrong guesses.**
 

@@ -217,6 +217,16 @@ class Geometry(NetworkTest):
         copy = prim("Xform", "copy", at(-3e8, 0), bound("/m"), metadata=f"{BINDS}\ninstanceable = true\nreferences = </asset>")
         self.assert_picture(self.seen(look, asset.replace(bound("/m"), ""), copy), X, Y, 0)
 
+    def test_each_point_has_its_own_object_space_or_is_refused(self):
+        places = [(x + 0.5, y + 0.5, 9) for y in range(4) for x in range(8)]
+        look = showing("m", shader("p", "ND_position_vector3"), shader("y", "ND_magnitude_vector3", "float3 in <- p.out"))
+        body = bound("/m"), f"point3f[] points = {places}", f"float[] widths = {[0.6 + i / 100 for i in range(32)]}"
+        middles = numpy.hypot(X % 1 - 0.5, Y % 1 - 0.5) < 0.15
+        self.assert_picture(self.seen(look, prim("Points", "p", *body, metadata=BINDS), spp=4), 1, 1, 1, where=middles)
+        uvs = primvar("texCoord2f", "st", "vertex", [place[:2] for place in places])
+        look = showing("m", shader("p", "ND_position_vector3"), shader("y", "ND_ramplr_vector3", "float3 valuel <- p.out"))
+        self.assert_fails(["info", self.stage(look, prim("Points", "p", *body, uvs, metadata=BINDS))], "/p: its points")
+
     def test_a_noise_of_the_rest_position_goes_with_the_surface(self):
         rest = primvar("float3", "rest", "vertex", [(0, 0, 0), (4, 0, 0), (4, 4, 0), (0, 4, 0)])
         noise = "ND_noise3d_color3FA", "float pivot = 1"
@@ -373,7 +383,10 @@ class Definitions(NetworkTest):
             <nodegraph name="g" nodedef="ND_endless"><endless name="a" type="float"/><endless name="b" type="float"/>
             <add name="c" type="float">{twice}</add><output name="out" type="float" nodename="c"/></nodegraph>""")
         endless = shader("y", "ND_endless").replace("uniform", "uniform asset info:mtlx:sourceAsset = @endless.mtlx@\nuniform")
+        names = ["y", *(f"n{i}" for i in range(1, 10002))]
+        tree = (shader(name, "ND_add_float", *(f"float in{k} <- {other}.out" for k, other in enumerate(names[2 * i + 1 : 2 * i + 3], 1))) for i, name in enumerate(names))
         for look, reason in (
+            (showing("m0", *tree), "more than 10000 nodes"),
             (chain(300, "ND_sin_vector3", "in"), "a chain of more than 256 nodes"),
             (showing("m0", endless), "a chain of more than 256 nodes"),
             (chain(65, "ND_image_color3", "texcoord", "asset file = @a.png@"), "more than 64 lookups"),

@@ -168,6 +168,9 @@ class SceneWriter:
             if spheres.segments < SEGMENTS:
                 text = "so many points differ in uv, or in size under a displacement, that their spheres are coarser"
                 self._context.unsupported(prim, "geometry", text)
+            if look.reads_object_space and prim.IsA(UsdGeom.Points):
+                text = "its points cannot be instances, so a network finds them all in the one object space of the prim"
+                self._context.unsupported(prim, "shading-networks", text)
             yield Surface(prim, scope, [look])
         for alike in variations or ():
             yield self._copies_of_sphere(prim, scope, look, alike)

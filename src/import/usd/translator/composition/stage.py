@@ -122,6 +122,8 @@ class Stage:
                 return prim if prefix == path.GetPrimPath() else Usd.Prim()
             if not prim.IsLoaded():
                 self._finished.append(prefix)
+            elif needed_by and needed_by.GetParentPath().HasPrefix(prefix) and prim.IsA(UsdShade.Material):
+                continue  # Loading it again would walk all its nodes for each of their connections.
             prim = self.load(prim)
             if needed_by and not needed_by.HasPrefix(prefix):
                 self._needed.add(prefix)

@@ -114,7 +114,7 @@ def read_spheres(context, primvars, prim, scope, look):
 
     centres, radii = form_of(context)
     uvs = dict.fromkeys(range(len(look.slots.tabled)), numpy.broadcast_to(numpy.float32(0), (len(centres), 2)))
-    keeps_radius = look.is_displaced or look.reads_object_space
+    keeps_radius = look.is_displaced or (look.reads_object_space and prim.IsA(UsdGeom.Sphere))
     for field, slot in [*zip(UV_FIELDS, look.slots.direct), *enumerate(look.slots.tabled)]:
         if not (primvar := primvars.of_slot(prim, slot, scope, has_default_uvs=True)):
             continue

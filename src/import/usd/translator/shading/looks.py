@@ -100,7 +100,7 @@ class Looks:
             surface, light = self._read(material, reader), None
             if is_light:
                 surface, light = as_light(self._context, gprim, scope, surface)
-            look = dataclasses.replace(self._write(material, surface, *traits[2:]), light=light)
+            look = dataclasses.replace(self._write(material, gprim, surface, *traits[2:]), light=light)
         # Which primvars are read may depend on their values, so the list may grow.
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
         if key := key_for(names):
@@ -116,7 +116,7 @@ class Looks:
             values.ONE if opacity is None else opacity,
         )
 
-    def _write(self, material, surface, emits_both_sides, is_on_curves, leaves_edges):
+    def _write(self, material, gprim, surface, emits_both_sides, is_on_curves, leaves_edges):
         place = str(material.GetPath()) if material else "/"
         name = name_of(material) if material else "default"
         # It is a setting of the shot, which applies to every material of one name.
@@ -129,7 +129,8 @@ class Looks:
         encoded = encode_inputs(surface, self._context.renders_in_acescg, leaves_edges, "hair" in surface and not is_on_curves)
         for left_out in encoded.left_out:
             what = "cut-out" if left_out == "alpha" else left_out
-            self._context.stream.unsupported(place, "shading-networks", f"a {what} that reads more than one texture, its primvars and its place in object space is left out")
+            text = f"a {what} that reads a table of primvars, a second texture, or any geometry but its place in object space, is left out"
+            self._context.unsupported(material or gprim, "shading-networks", text)
         if is_on_curves and encoded.slots.tabled and "displacement" in surface:
             self._context.stream.unsupported(place, "primvars", "displaced curves have no room for so many primvars, which are zero")
 
