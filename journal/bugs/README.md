@@ -259,13 +259,13 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Many jobs with many layers took workers past their cap](tracers-pass-the-cap.md): `worker/many-jobs-pass-cap`
 - [A ray with an extra that no ray has aborted its worker](unknown-extra-aborts-worker.md)
 - [Two odd stages ended in a Python traceback](usd-tracebacks.md)
-- [A large network took minutes to read](large-networks-read-slowly.md)
 - [A viewer could run the leader out of memory](viewer-swells-leader.md): `security/viewer-swells-leader`
 - [A damaged errand could lead a ray out of a tree](errand-behind-its-ray.md)
 - [Kept hits lack their motion vectors](kept-hits-lack-motion-vectors.md)
 
 ## Fixed: hangs
 
+- [A large network took minutes to read](large-networks-read-slowly.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
 - [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
