@@ -188,7 +188,7 @@ class SceneWriter:
         """Points that differ only in primvars are instances of one sphere, with a table. It is None for any others."""
         names = {name for slot in look.slots.direct + look.slots.tabled if not isinstance(slot, str) for name, _ in slot}
         columns = {name: self._primvars.find(prim, name, scope).flattened().values for name in names}
-        if look.is_displaced or look.has_cut_out or not fit_a_table(columns) or any(len(rows) != len(spheres.centres) for rows in columns.values()):
+        if look.is_displaced or look.cuts_by_primvars or not fit_a_table(columns) or any(len(rows) != len(spheres.centres) for rows in columns.values()):
             return None
         copies = []
         for members, primvars in write_tables(self._context, prim, numpy.arange(len(spheres.centres)), columns):

@@ -34,6 +34,7 @@ class Encoded:
     bounded_images: list = dataclasses.field(default_factory=list)  # They are right only within their edges.
     reads_object_space: bool = False
     needs_prototype: bool = False  # A ray that is being cast knows only the space of the prototype that it is in.
+    cuts_by_primvars: bool = False
     left_out: list = dataclasses.field(default_factory=list)  # The names of inputs.
 
 
@@ -87,6 +88,7 @@ def _encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, most_uv
     for name, own in at_points.items():
         if own.fits(result.slots):
             inputs[name]["steps"] = own.fields(result.slots)["steps"]
+            result.cuts_by_primvars |= name == "alpha" and any(one.interpolation != OF_UV for one in own.needs()[0])
             result.needs_prototype |= name == "alpha" and bool(own.needs()[1])
         else:
             del inputs[name]

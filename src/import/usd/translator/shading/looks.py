@@ -31,7 +31,7 @@ class Look:
     bounded_images: tuple = ()  # They should be black beyond their edges, and are clamped.
     reads_object_space: bool = False
     needs_prototype: bool = False
-    has_cut_out: bool = False  # One that varies.
+    cuts_by_primvars: bool = False  # Its cut-out reads one that varies, besides uv.
     light: object = None  # That of the shot which lies on the prim.
 
     @property
@@ -139,8 +139,7 @@ class Looks:
         if key not in self._written:
             self._written.add(key)
             self._context.stream.write("material", key=key, place=place, **fields)
-        has_cut_out = getattr(surface.get("alpha"), "needs_hit", False)
-        return Look(key, encoded.slots, "displacement" in surface, tuple(encoded.bounded_images), encoded.reads_object_space, encoded.needs_prototype, has_cut_out)
+        return Look(key, encoded.slots, "displacement" in surface, tuple(encoded.bounded_images), encoded.reads_object_space, encoded.needs_prototype, encoded.cuts_by_primvars)
 
 
 class _PrimvarReader:
