@@ -64,3 +64,9 @@ The fourth run of each relight was profiled.
 4. **No.** The one run took 6 s more than a relight with a new seed. It followed `market`, though, and such a frame takes 19 to 20 s with no fault. The leader's loss was not run.
 
 The wrong guess was that replicas and hops were most of the gap. Outdoors, hops halved and the frame did not get faster. What is left is the cost of a path, which is spread flat.
+
+**A second run's questions,** written before it too.
+
+5. A cold frame copies little in its first 4 s, and `market`'s threads retry deferred rays for 20 s. Does either restraint pay?
+6. What do the price of replicas and the order of patches each gain, and what do gathered tile states?
+7. Do the production shots and a store run at this size at all?

@@ -14,6 +14,8 @@ constexpr size_t kRaysPerThreadBehindAnUrgentJob = 64;
 constexpr Duration kTroubleMemory = 30s;
 // A turn costs two wake-ups and starts with cold caches, so turns of few rays are spaced out.
 constexpr Duration kShortTurnSpacing = 4ms;
+// An artist waits for the first pass, so turns stay short for this long after one of its rays.
+constexpr Duration kPreviewHurry = 500ms;
 
 // The jobs that are ready, in the order in which to take their work.
 std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
@@ -157,6 +159,7 @@ bool RayPlane::start_turn() {
 size_t RayPlane::paths_in_a_turn() const {
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
   if (lineup.size() != 1 || home_.is_urgent(lineup[0]) || is_in_a_hurry()) return TurnSize::kShort;
+  if (context_.runtime.now() - last_preview_turn_ < kPreviewHurry) return TurnSize::kShort;
   return last_job_ == lineup[0] ? turn_size_.when_long() : TurnSize::kShort;
 }
 
@@ -193,6 +196,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
       static_cast<double>(taken - started) / static_cast<double>(max<size_t>(taken + started, 1));
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
   const bool is_first_pass = bundles.front().pass() == 0;
+  if (is_first_pass) last_preview_turn_ = context_.runtime.now();
   const std::shared_ptr<const Routes> routes = current_routes(job, context_.cluster);
   meter_.begin_turn(context_.runtime.now());
   const bool is_urgent = home_.is_urgent(job_number(job.id));

@@ -76,6 +76,7 @@ class RayPlane {
   CoalescingTimer pump_now_;
   CoalescingTimer pump_later_;
   Instant next_short_turn_;
+  Instant last_preview_turn_;
   std::set<uint32_t> stray_jobs_;    // Jobs that had rays here but no plan at the last look.
   std::map<uint32_t, Loss> losses_;  // The last of each job.
   Lifetime lifetime_;
