@@ -23,6 +23,7 @@ struct BakedMaterial {
   std::optional<TextureBinding> cut_out;
   std::vector<TextureMath> maths;  // One for each of `bindings`, or none if all would be plain.
   SurfaceExtras extras;
+  ShadingNetwork network;
   BlobId fingerprint;  // Of all the above.
   std::string place;   // Of a mesh that uses it, for messages.
 
@@ -46,9 +47,12 @@ class MaterialTable {
     const BakedMaterial& material;
   };
 
-  // These four, and looking up a number, are safe from many threads. Interning throws BadInput.
+  // These five, and looking up a number, are safe from many threads. Interning throws BadInput.
   Entry intern(const Material& material, std::string_view object, const std::string& place);
   Entry intern(BakedMaterial material);
+  // The material for a mesh that is rounded about `origin`, and not about the zero of its
+  // prototype.
+  uint32_t about(Vec3d origin, uint32_t number);
   // Records the name of an object that no mesh is a part of.
   void note_object(std::string_view object);
   // Records the names of meshes that another process read.

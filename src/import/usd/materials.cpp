@@ -1,35 +1,18 @@
 #include "import/usd/materials.h"
 
-#include "shading/color_space.h"
+#include "import/primvar_tables.h"
+#include "import/usd/programs.h"
 #include "shading/material/parameter_table.h"
+#include "shading/network/parameter_access.h"
 
 namespace ferry::usd {
 namespace {
 
 using enum TextureTarget;
 
-// For vertex colours that are kept in ACEScg. Each channel brings its share of those of Rec. 709.
-std::array<Layer, 3> wide_vertex_color_layers() {
-  std::array<Layer, 3> layers = vertex_color_layers();
-  for (uint8_t channel = 0; channel < 3; ++channel) {
-    Rgb primary;
-    primary[channel] = 1;
-    layers[channel].binding.channel = channel;
-    layers[channel].math = {.scale = to_rec709(primary, ColorSpace::kAcescg),
-                            .blend = channel == 0 ? TextureBlend::kMultiply : TextureBlend::kAdd,
-                            .is_gray = 1};
-  }
-  return layers;
-}
-
-// A colour keeps room for all of ACEScg, since shading clamps it in the shot's own space.
-Rgb bounded(Rgb value, const ParameterRules& rules, bool is_color, bool is_wide) {
-  float least = rules.least;
-  float most = rules.most;
-  if (rules.is_light && is_wide) least = -most;
-  if (is_color && !rules.is_light) std::tie(least, most) = std::pair(least - 1, most + 1);
-  for (int i = 0; i < 3; ++i) value[i] = clamp(value[i], least, most);
-  return value;
+uint32_t channels_of(const Json& count) {
+  if (count.integer() == 0 || count.integer() > kMostPrimvarChannels) count.fail("is out of range");
+  return count.integer();
 }
 
 }  // namespace
@@ -45,25 +28,18 @@ void Materials::add(const Record& record) {
     const Json input = inputs[parameter.name];
     if (!input) return;
     const ParameterRules& rules = parameter.rules;
-    const Rgb factor =
-        bind(input, rules.target, Row::kIsColor ? TextureUse::kColor : TextureUse::kNumber,
-             material, Row::kIsColor && !rules.is_light ? cut_out : std::nullopt);
-    const Rgb value = bounded(factor, rules, Row::kIsColor, input["is_wide"].boolean_or(false));
-    auto& member = parameter.in(material.parameters, material.extras);
-    if constexpr (Row::kIsColor) {
-      member = value;
-    } else if constexpr (Row::kIsFlag) {
-      member = value.r > 0 ? 1 : 0;
-    } else {
-      member = value.r;
-    }
+    Rgb factor = bind(input, rules.target, Row::kIsColor ? TextureUse::kColor : TextureUse::kNumber,
+                      material, Row::kIsColor && !rules.is_light ? cut_out : std::nullopt);
+    if (rules.is_light && !input["is_wide"].boolean_or(false))
+      factor = {max(factor.r, 0.0f), max(factor.g, 0.0f), max(factor.b, 0.0f)};
+    store_parameter(parameter.row, factor, material.parameters, material.extras);
   });
   if (!is_black(material.parameters.emission) && fields["emits_both_sides"].boolean_or(false))
     material.parameters.emits_both_sides = 1;
   bind(inputs["normal"], kNormal, TextureUse::kCoverage, material);
   bind(inputs["base_normal"], kBaseNormal, TextureUse::kCoverage, material);
   bind_cut_out(inputs["alpha"], material);
-  if (fields["has_vertex_colors"].boolean_or(false)) bind_vertex_colors(fields, material);
+  if (fields["network"]) bind_network(fields["network"], material);
 
   if (std::ranges::all_of(material.maths, [](const TextureMath& m) { return m == TextureMath{}; }))
     material.maths.clear();
@@ -71,23 +47,28 @@ void Materials::add(const Record& record) {
                                       read_displacement(inputs["displacement"])};
 }
 
-// They are the base colour, unless the record names a colour, or up to three numbers.
-void Materials::bind_vertex_colors(const Json& fields, Material& material) {
-  std::vector<std::string> names;
-  for (const Json& name : fields["varying"].elements()) names.push_back(name.text());
-  if (names.empty()) names = {"base_color"};
-  if (names.size() > 3) fields["varying"].fail("has more than three names");
-  for_each_parameter([&]<typename Row>(const Row& parameter) {
-    const size_t place = std::ranges::find(names, parameter.name) - names.begin();
-    if (place == names.size()) return;
-    const bool is_wide = fields["inputs"][parameter.name]["is_wide"].boolean_or(false);
-    std::array layers = is_wide ? wide_vertex_color_layers() : vertex_color_layers();
-    if (!Row::kIsColor) layers[place].binding.channel = static_cast<uint8_t>(place);
-    for (size_t channel = 0; channel < layers.size(); ++channel) {
-      if (Row::kIsColor || channel == place)
-        bind(layers[channel], parameter.rules.target, material);
+void Materials::add_instance_table(const Record& record, const PrimvarTables& tables) {
+  const Json fields = record.fields();
+  instance_tables_[fields["key"].text()] =
+      tables.add_instances(record.array<float>(fields["values"]), channels_of(fields["channels"]));
+}
+
+void Materials::bind_network(const Json& network, Material& material) {
+  material.network.program = read_program(network["steps"]);
+  if (network["images"].size() != material.network.facts().images)
+    network["images"].fail("are not those that the steps read");
+  for (const Json& image : network["images"].elements()) {
+    if (const Json channels = image["channels"]) {
+      material.bindings.push_back(primvar_table_binding(channels_of(channels)));
+      if (const Json key = image["key"]) {
+        if (!instance_tables_.contains(key.text())) key.fail("names no table");
+        material.bindings.back().texture = instance_tables_.at(key.text());
+      }
+      material.maths.emplace_back();
+    } else {
+      bind(textures_.read(image, TextureUse::kNumber), kNetwork, material);
     }
-  });
+  }
 }
 
 const CagePart& Materials::find(const Json& key) const {
@@ -115,14 +96,15 @@ Rgb Materials::bind(const Json& input, TextureTarget target, TextureUse use, Mat
 void Materials::bind(const Layer& layer, TextureTarget target, Material& material) {
   add_images(*layer.pattern, target == kAlpha ? &SceneSink::add_mask : &SceneSink::add_texture,
              sink_);
-  material.bindings.emplace_back(layer.binding).target = layer.is_mix_weight ? kMixWeight : target;
+  material.bindings.emplace_back(layer.binding).target = target;
   material.maths.push_back(layer.math);
 }
 
 void Materials::bind_cut_out(const Json& input, Material& material) {
   const size_t others = material.bindings.size();
   const float presence = saturate(bind(input, kAlpha, TextureUse::kCoverage, material)).r;
-  if (presence == 1) return;
+  if (input["steps"]) material.network.cut_out = read_program(input["steps"]);
+  if (presence == 1 && !input["steps"]) return;
   if (material.bindings.size() == others) {
     material.bindings.push_back({.target = kAlpha});
     material.maths.emplace_back();
@@ -133,12 +115,16 @@ void Materials::bind_cut_out(const Json& input, Material& material) {
 std::optional<Displacement> Materials::read_displacement(const Json& input) {
   if (!input) return std::nullopt;
   const Json json = input["layers"].at(0);
+  const std::shared_ptr<const Program> program =
+      input["steps"] ? read_program(input["steps"]) : nullptr;
   if (!json) {
     return Displacement{.image = udim_gap(1, "a constant height", {}),
-                        .offset = rgb_of(input["factor"]).r};
+                        .offset = rgb_of(input["factor"]).r,
+                        .program = program};
   }
   const Layer layer = textures_.read(json, TextureUse::kNumber);
-  Displacement displacement{.image = layer.pattern->source, .binding = layer.binding};
+  Displacement displacement{
+      .image = layer.pattern->source, .binding = layer.binding, .program = program};
   for (const auto& [number, tile] : layer.pattern->tiles) displacement.tiles[number] = tile->source;
   return displacement;
 }

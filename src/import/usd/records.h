@@ -14,12 +14,13 @@
 // body.
 //
 //   kind        what it holds                                                    read by
-//   material    a `key`, and `inputs` that are each a factor and textures        materials.h
+//   material    a `key`, `inputs` of a factor and textures, and a `network`      materials.h
 //   mesh        USD's own arrays, for the prototype `into` or else the world     geometry.h
 //   curves      likewise                                                         geometry.h
 //   volume      a field over OpenVDB grids, for the prototype `into`             volumes.h
 //   instances   `transforms` of a `prototype`, for the prototype `into` or else  prototypes.h
 //               the world
+//   instance_table  primvars of instances, which have a `first_number` in it     materials.h
 //   question    something that the translator waits to be told                   questions.h
 //   warning     a `text`
 //   unsupported a `text`, and `what`, which is the name of a kind in ../unsupported.h

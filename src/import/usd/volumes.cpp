@@ -1,6 +1,6 @@
 #include "import/usd/volumes.h"
 
-#include "import/usd/texel_program.h"
+#include "import/usd/programs.h"
 #include "import/usd/textures.h"
 #include "import/vdb/grid_reader.h"
 
@@ -26,11 +26,16 @@ std::vector<vdb::GridName> grids_of(const Json& list) {
   return grids;
 }
 
+Vec3f lower_of(const vdb::Cube& cube) {
+  const auto [x, y, z] = cube.lower;
+  return {static_cast<float>(x), static_cast<float>(y), static_cast<float>(z)};
+}
+
 class VolumeField {
  public:
   VolumeField(const Json& fields, uint64_t memory)
       : grids_(grids_of(fields["grids"])), memory_(memory) {
-    if (fields["steps"]) program_.emplace(fields["steps"], grids_.size());
+    if (fields["steps"]) program_ = read_program(fields["steps"]);
     if (fields["velocity"]) velocity_ = grid_of(fields["velocity"]);
   }
 
@@ -44,12 +49,12 @@ class VolumeField {
     vdb::GridReader reader(grids_, seconds != 0 ? velocity_ : std::nullopt, seconds, memory_);
     Voxels voxels;
     while (const std::optional<vdb::Cube> cube = reader.next()) {
+      if (voxels.are_ample_before(lower_of(*cube))) take(std::exchange(voxels, {}));
       try {
         add(*cube, reader, voxels);
       } catch (const BadInput& error) {
         throw BadInput("{}: {}", grids_[0].path, error.what());
       }
-      if (voxels.bricks.size() == Voxels::kAmpleBricks) take(std::exchange(voxels, {}));
     }
     take(std::move(voxels));
     return reader.to_world();
@@ -57,8 +62,7 @@ class VolumeField {
 
  private:
   void add(const vdb::Cube& cube, const vdb::GridReader& reader, Voxels& voxels) const {
-    const auto [x, y, z] = cube.lower;
-    const Vec3f lower{static_cast<float>(x), static_cast<float>(y), static_cast<float>(z)};
+    const Vec3f lower = lower_of(cube);
     const auto size = static_cast<float>(cube.size);
     const std::span<const float> floats = reader.floats();
     if (!program_ && reader.header().channels[0] == 1)
@@ -77,14 +81,15 @@ class VolumeField {
                        channels == 1 ? floats[at] : 1};
         at += channels * cube.points;
       }
-      field[point] = program_ ? (*program_)(given) : Rgb{given[0][0], given[0][1], given[0][2]};
+      field[point] =
+          program_ ? run_on_texels(*program_, given) : Rgb{given[0][0], given[0][1], given[0][2]};
     }
     voxels.add(lower, std::span(field).first(cube.points), size);
   }
 
   std::vector<vdb::GridName> grids_;
   uint64_t memory_;
-  std::optional<TexelProgram> program_;  // Without one, the field is the one grid.
+  std::shared_ptr<const Program> program_;  // Without one, the field is the one grid.
   std::optional<vdb::GridName> velocity_;
 };
 
