@@ -13,7 +13,8 @@ namespace ferry {
 //
 // A home's replicas and texture pages suit the patch that it has, so patches are sticky. When
 // workers come or go, each boundary stays where it was in this frame, or in the last frame of the
-// same view, unless a patch would be clearly too big or too small.
+// same view, unless a patch would be clearly too big or too small. A newcomer takes the place of
+// one that has gone, or every patch between the two would change hands.
 class Patches {
  public:
   struct Home {
@@ -29,13 +30,17 @@ class Patches {
   // Starts from the boundaries of an earlier frame of the same view.
   void inherit(const Patches& earlier);
 
-  // Returns the home of each tile in `order`. `homes` must not be empty, and must keep their order
-  // from one call to the next.
+  // Returns the home of each tile in `order`. `homes` must not be empty, and are taken in this
+  // order whenever the farm has grown.
   std::vector<WorkerNumber> deal(std::span<const Home> homes);
 
  private:
+  // Returns the homes in the order of their patches.
+  std::vector<Home> seat(std::span<const Home> homes);
+
   TileGrid grid_;
   std::vector<uint32_t> order_;
+  std::vector<WorkerNumber> seats_;      // The order of the patches, with homes that have gone.
   std::map<WorkerNumber, double> ends_;  // Where each patch ends, in pixels along the curve.
 };
 
