@@ -70,3 +70,11 @@ The wrong guess was that replicas and hops were most of the gap. Outdoors, hops 
 5. A cold frame copies little in its first 4 s, and `market`'s threads retry deferred rays for 20 s. Does either restraint pay?
 6. What do the price of replicas and the order of patches each gain, and what do gathered tile states?
 7. Do the production shots and a store run at this size at all?
+
+## With proxies for pages, a faster path, the production shots and a store
+
+**The questions,** written before the machines were started. Each is an aim that is stated for 400 workers on real machines.
+
+1. How far is each row of the main job from its aim now, in three turns with 50a9a74, and what does the loss of a machine cost?
+2. How long do the five production shots take, and do smaller windows and turns end their idleness?
+3. With a store: what does a warm frame lose, what does the loss of a quarter cost, and how long does the first frame take on empty workers?

@@ -16,6 +16,10 @@ constexpr uint64_t kWindowPerThread = 1 << 20;
 // Most credit never becomes a ray, and a home starts no paths while many rays are deferred. So a
 // home with little memory may have this many times more credit out than it could store as rays.
 constexpr uint64_t kOvercommitment = 8;
+// A path that has started cannot be stolen, and a home learns what its paths cost only later. So it
+// has out at most one part in so many of a worker's share of a job, unless that is very few paths.
+constexpr uint64_t kPartsOfAShare = 8;
+constexpr uint64_t kFewPathsPerThread = 8192;
 
 // A job is urgent once it has fewer paths than this left here, which is about a second's work.
 constexpr uint64_t kLastPathsPerThread = 1 << 17;
@@ -155,7 +159,19 @@ uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
     return 0;
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
   const bool is_spared = !lineup.empty() && lineup.front() == job && own.deferred_bytes() == 0;
-  return window_.room({own.credit, credit_out_}, jobs, is_spared);
+  const uint64_t most = most_credit_for(job);
+  return min(window_.room({own.credit, credit_out_}, jobs, is_spared),
+             most - min(most, own.credit));
+}
+
+uint64_t Home::most_credit_for(uint32_t job) const {
+  const LoadedJob* loaded = loader_.ready(job);
+  if (loaded == nullptr) return window_.most();
+  const Frame& frame = *loaded->frame;
+  const uint64_t share = uint64_t{frame.shot.window().area()} * frame.shot.samples /
+                         max<size_t>(context_.cluster.live_workers.size(), 1);
+  return max(share / kPartsOfAShare, kFewPathsPerThread * context_.options.threads) *
+         frame.credit.from_camera();
 }
 
 Home::Task* Home::open_task(const Candidates& candidates) {

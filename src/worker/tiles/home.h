@@ -105,6 +105,7 @@ class Home {
   bool has_room_for(uint32_t job, std::span<const uint32_t> lineup);
   bool owes_the_first_a_task(std::span<const uint32_t> lineup);
   uint64_t room_in_window(uint32_t job, size_t jobs);
+  uint64_t most_credit_for(uint32_t job) const;
   Task* open_task(const Candidates& candidates);
   bool start_paths(Task& task, size_t jobs);
 

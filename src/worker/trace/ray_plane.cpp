@@ -149,7 +149,7 @@ bool RayPlane::start_turn() {
     return true;
   }
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
-  if (!inbox_.has_rays(TurnSize::kShort, lineup) && !may_start_short_turn()) return false;
+  if (!inbox_.has_rays(turn_size_.when_short(), lineup) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(rays_of, lineup);
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
@@ -158,9 +158,10 @@ bool RayPlane::start_turn() {
 
 size_t RayPlane::paths_in_a_turn() const {
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
-  if (lineup.size() != 1 || home_.is_urgent(lineup[0]) || is_in_a_hurry()) return TurnSize::kShort;
-  if (context_.runtime.now() - last_preview_turn_ < kPreviewHurry) return TurnSize::kShort;
-  return last_job_ == lineup[0] ? turn_size_.when_long() : TurnSize::kShort;
+  if (lineup.size() != 1 || last_job_ != lineup[0] || home_.is_urgent(lineup[0]) ||
+      is_in_a_hurry() || context_.runtime.now() - last_preview_turn_ < kPreviewHurry)
+    return turn_size_.when_short();
+  return turn_size_.when_long();
 }
 
 size_t RayPlane::rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const {
@@ -214,7 +215,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
         const Duration busy = meter_.busy(context_.runtime.now());
         const Duration time = busy - std::exchange(busy_noted_, busy);
         last_job_ = job_number(job.id);
-        turn_size_.note(taken, time);
+        turn_size_.note(taken, result.value->rays, time);
         if (Replicator* replicator = replicators_.find(job.scene->index->id().hex())) {
           replicator->note({job, loader_.is_first_of_its_scene(job), *routes, result.value->visits,
                             result.value->retries, time, guest_share, is_first_pass});

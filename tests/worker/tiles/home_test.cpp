@@ -193,6 +193,14 @@ TEST_F(HomeTest, AHomeThatShedsAgainAndAgainStartsFewerPathsEachTime) {
   }
 }
 
+TEST_F(HomeTest, LeavesMostOfASmallJobForThievesWhileItsRaysAreAway) {
+  WorkerParts large(world_, 1, 4 * kGigabyte);
+  std::vector<uint32_t> third(8);
+  std::iota(third.begin(), third.end(), 0);
+  large.trace(row_of_tiles(24, 16), third);
+  EXPECT_EQ(count_paths(start_paths(large)), 16 * kTileSide * kTileSide);
+}
+
 TEST_F(HomeTest, ASmallHomeBeginsWithNoMoreCreditOutThanItCouldStore) {
   WorkerParts small(world_, 1, 48 * kMegabyte);
   Shot shot = row_of_tiles(4, 256);
