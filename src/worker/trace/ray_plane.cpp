@@ -14,6 +14,8 @@ constexpr size_t kRaysPerThreadBehindAnUrgentJob = 64;
 constexpr Duration kTroubleMemory = 30s;
 // A turn costs two wake-ups and starts with cold caches, so turns of few rays are spaced out.
 constexpr Duration kShortTurnSpacing = 4ms;
+// An artist waits for the first pass, so turns stay short for this long after one of its rays.
+constexpr Duration kPreviewHurry = 500ms;
 
 // The jobs that are ready, in the order in which to take their work.
 std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
@@ -147,7 +149,7 @@ bool RayPlane::start_turn() {
     return true;
   }
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
-  if (!inbox_.has_rays(TurnSize::kShort, lineup) && !may_start_short_turn()) return false;
+  if (!inbox_.has_rays(turn_size_.when_short(), lineup) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(rays_of, lineup);
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
@@ -156,8 +158,10 @@ bool RayPlane::start_turn() {
 
 size_t RayPlane::paths_in_a_turn() const {
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
-  if (lineup.size() != 1 || home_.is_urgent(lineup[0]) || is_in_a_hurry()) return TurnSize::kShort;
-  return last_job_ == lineup[0] ? turn_size_.when_long() : TurnSize::kShort;
+  if (lineup.size() != 1 || last_job_ != lineup[0] || home_.is_urgent(lineup[0]) ||
+      is_in_a_hurry() || context_.runtime.now() - last_preview_turn_ < kPreviewHurry)
+    return turn_size_.when_short();
+  return turn_size_.when_long();
 }
 
 size_t RayPlane::rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const {
@@ -193,6 +197,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
       static_cast<double>(taken - started) / static_cast<double>(max<size_t>(taken + started, 1));
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
   const bool is_first_pass = bundles.front().pass() == 0;
+  if (is_first_pass) last_preview_turn_ = context_.runtime.now();
   const std::shared_ptr<const Routes> routes = current_routes(job, context_.cluster);
   meter_.begin_turn(context_.runtime.now());
   const bool is_urgent = home_.is_urgent(job_number(job.id));
@@ -210,7 +215,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
         const Duration busy = meter_.busy(context_.runtime.now());
         const Duration time = busy - std::exchange(busy_noted_, busy);
         last_job_ = job_number(job.id);
-        turn_size_.note(taken, time);
+        turn_size_.note(taken, result.value->rays, time);
         if (Replicator* replicator = replicators_.find(job.scene->index->id().hex())) {
           replicator->note({job, loader_.is_first_of_its_scene(job), *routes, result.value->visits,
                             result.value->retries, time, guest_share, is_first_pass});
