@@ -26,6 +26,7 @@ CurveSearch::CurveSearch(const CurveTree& tree, const CurveNode* nodes, const Se
       scale_(length(to_double(ray.direction))),
       center_(tree.center),
       time_(time) {
+  prefetch_all<sizeof(CurveNode)>(nodes + tree.root);
   const Vec3d direction = to_double(ray.direction) / scale_;
   const Vec3d start = ray.start() - to_double(tree.center);
   skipped_ = max(0.0, -dot(start, direction) - tree.radius);
@@ -135,9 +136,11 @@ CurveSearch::CurveSearch(const CurveTree& tree, const CurveNode* nodes, const Se
   return (passes && depth + reach >= 0 && depth - reach <= far).bits();
 }
 
-[[gnu::always_inline]] inline void CurveSearch::step(float far) {
+[[gnu::flatten]] bool CurveSearch::descend(float limit) {
+  if (size_ == 0) return false;
+  // A distance just beyond the limit may be rounded to it.
+  const float far = far_ = to_float(max(0.0, limit * (1 + 0x1p-22) * scale_ - skipped_));
   PerLane<BvhLink> inner;
-  PerLane<BvhLink> leaves;
   const auto taken = static_cast<uint32_t>(min(size_, kAtOnce));
   size_t size = size_ - taken;
   const __m256i links = load_words(&links_[size].bits);
@@ -145,31 +148,26 @@ CurveSearch::CurveSearch(const CurveTree& tree, const CurveNode* nodes, const Se
       _bzhi_u32(~(Words(bits_of(far) | kLaneBits) < Words(load_words(&keys_[size]))).bits(), taken);
   const uint32_t are_inner = ((Words(links) & 15) == 0).bits();
   const int inner_count = store_lanes(links, in_reach & are_inner, inner.data());
-  const int leaf_count = store_lanes(links, in_reach & ~are_inner, leaves.data());
+  leaf_count_ = store_lanes(links, in_reach & ~are_inner, leaves_.data());
 
-  std::array<LeafRefs, kAtOnce> refs;
-  for (int i = 0; i < leaf_count; ++i) refs[i] = fetch(leaves[i]);
+  for (int i = 0; i < leaf_count_; ++i) refs_[i] = fetch(leaves_[i]);
   for (int i = 0; i < inner_count; ++i) size = open(nodes_[inner[i].index()], far, size);
   size_ = size;
   for (size_t i = 1; i <= kAtOnce && inner_count > 0; ++i) {
     const BvhLink coming = links_[size - min(i, size)];
     prefetch_all<sizeof(CurveNode)>(nodes_ + (coming.is_leaf() ? 0 : coming.index()));
   }
-  for (int i = 0; i < leaf_count; ++i) {
-    candidate_count_ += store_lanes(std::bit_cast<__m256i>(refs[i]),
-                                    _bzhi_u32(screen(refs[i], far), leaves[i].count()),
-                                    &candidates_[candidate_count_]);
-  }
+  return true;
 }
 
-[[gnu::flatten]] uint32_t CurveSearch::next(float limit) {
-  // A distance just beyond the limit may be rounded to it.
-  const float far = to_float(max(0.0, limit * (1 + 0x1p-22) * scale_ - skipped_));
-  while (candidate_count_ == 0) {
-    if (size_ == 0) return kNone;
-    step(far);
+[[gnu::flatten]] std::span<const SegmentRef> CurveSearch::screen() {
+  size_t count = 0;
+  for (int i = 0; i < leaf_count_; ++i) {
+    count +=
+        store_lanes(std::bit_cast<__m256i>(refs_[i]),
+                    _bzhi_u32(screen(refs_[i], far_), leaves_[i].count()), &candidates_[count]);
   }
-  return candidates_[--candidate_count_].point();
+  return {candidates_.data(), count};
 }
 
 bool is_sound_curve_tree(std::span<const CurveNode> nodes, size_t segment_count) {

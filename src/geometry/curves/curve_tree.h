@@ -61,14 +61,15 @@ bool is_sound_curve_tree(std::span<const CurveNode> nodes, size_t segment_count)
 // Nothing that it works out reaches a picture, so it may fuse its arithmetic.
 class CurveSearch {
  public:
-  static constexpr uint32_t kNone = ~0U;
-
   // `time` is from zero to one, within the tree's span.
   CurveSearch(const CurveTree& tree, const CurveNode* nodes, const SegmentRef* segments,
               const CurvePoint* points, const Ray& ray, float time);
 
-  // The first point of the next segment that may be met at or before `limit`, or kNone.
-  uint32_t next(float limit);
+  // Call these two by turns. The first takes the nearest few boxes and prefetches what they lead
+  // to, or returns false if there are none. The second gives the segments in those boxes that may
+  // be met at or before that limit.
+  bool descend(float limit);
+  std::span<const SegmentRef> screen();
 
  private:
   // Boxes overlap so much that the nearest few must nearly always all be searched. They are taken
@@ -80,7 +81,6 @@ class CurveSearch {
   size_t open(const CurveNode& node, float far, size_t size);
   LeafRefs fetch(BvhLink leaf) const;
   uint32_t screen(const LeafRefs& leaf, float far) const;
-  void step(float far);
 
   const CurveNode* nodes_;
   const SegmentRef* segments_;
@@ -97,7 +97,10 @@ class CurveSearch {
   uint32_t time_weights_;
   float slack_;
 
-  size_t candidate_count_ = 0;
+  float far_ = 0;
+  int leaf_count_ = 0;
+  std::array<BvhLink, CurveNode::kWidth> leaves_;
+  std::array<LeafRefs, kAtOnce> refs_;
   std::array<SegmentRef, kAtOnce * kMaxLeafItems> candidates_;
   size_t size_ = 0;
   std::array<BvhLink, kStackSize> links_;

@@ -21,6 +21,7 @@ enum class Step : uint8_t {
   kInstance,
   kEndOfSpace,
   kOtherLeaf,  // Of a kind that searches itself.
+  kCurveTree,
   kMacrocell,
   kTurning,
   kTopLeaf,
@@ -152,6 +153,8 @@ inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
     records[1] = Records::of(region->instances.data(), Step::kInstance);
   } else if (tree == RegionTrees::kCutInstances) {
     records[1] = Records::of(region->cut_instances.data(), Step::kInstance);
+  } else if (tree == Primitives::kNumber<CurveSegments>) {
+    records[1] = Records::of(region->curves.trees.data(), Step::kCurveTree);
   } else if (tree == Primitives::kNumber<Bricks>) {
     records[1] = Records::of(region->macrocells.data(), Step::kMacrocell);
   } else {

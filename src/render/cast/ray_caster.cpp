@@ -80,6 +80,19 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     for (const Arrival& arrival : now->at(step)) take_one(*arrival.search, arrival);
     advance(step);
   };
+  // These steps interleave their rays themselves, so rays wait there for company.
+  const auto take_together = [&](Step step, size_t busy, auto take_all) {
+    constexpr size_t kCompany = 24;
+    const std::span<const Arrival> all = now->at(step);
+    if (all.empty()) [[likely]]
+      return;
+    if (all.size() < min(kCompany, busy / 2)) {
+      for (const Arrival& arrival : all) next->add(step, arrival);
+      return;
+    }
+    take_all(all);
+    advance(step);
+  };
   // A ray's next record is fetched a few nodes later, so that the fetches are spread among work.
   const auto open = [&]<typename Node>(Step step) {
     constexpr size_t kLag = 4;
@@ -126,10 +139,8 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     });
     take(Step::kTurning, [](Search& search, const Arrival&) { search.turn(); });
     take(Step::kOtherLeaf, [](Search& search, const Arrival&) { search.search_other_leaf(); });
-    if (!now->at(Step::kMacrocell).empty()) {
-      Search::search_macrocells(now->at(Step::kMacrocell));
-      advance(Step::kMacrocell);
-    }
+    take_together(Step::kCurveTree, busy, Search::search_curves);
+    take_together(Step::kMacrocell, busy, Search::search_macrocells);
     triangle_tests.run(now->at(Step::kTriangles), now->at(Step::kTopLeaf));
     advance(Step::kTopLeaf);
     advance(Step::kTriangles);

@@ -72,6 +72,7 @@ class Search {
   void open_moving_node(const NodeMotion& motion);
   void enter_instance(const StoredInstance& stored);
   void search_other_leaf();
+  static void search_curves(std::span<const Arrival> arrivals);
   static void search_macrocells(std::span<const Arrival> arrivals);
   void turn();
   // Returns true if that ends the search.
@@ -139,6 +140,8 @@ class Search {
   template <typename Kind>
   bool is_accepted(const OpenTree& tree, uint32_t primitive, float distance);
   void block();
+  // Only until a hit is offered, which changes the stack.
+  const OpenTree& leaf_tree() const { return scene_->trees[stack_.last().tree]; }
   LeafRay leaf_ray() const {
     return {ray(), stack_.limit(), cast_->traits, space_->instance.id, goal_};
   }

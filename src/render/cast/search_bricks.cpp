@@ -43,7 +43,7 @@ namespace ferry {
 }
 
 inline bool Search::start_bricks(const RegionMacrocell& cell, std::optional<BrickSearch>& bricks) {
-  const Region& region = *scene_->trees[stack_.last().tree].region;
+  const Region& region = *leaf_tree().region;
   if (cast_->traits.volumes == nullptr) return false;
   if (has_filter_ && cast_->filter->ignores(region.object_of(region.surfaces[cell.surface],
                                                              space_->instance.pose.object)))
@@ -58,7 +58,7 @@ inline void Search::end_bricks(const BrickSearch& bricks) {
     cast_->hit.cut_threads() = bricks.cut_threads();
     if (is_stopped) block();
   } else if (is_stopped && bricks.distance() > 0) {
-    offer<Bricks>(scene_->trees[stack_.last().tree], bricks.brick(), bricks.distance(), true);
+    offer<Bricks>(leaf_tree(), bricks.brick(), bricks.distance(), true);
   }
 }
 

@@ -7,8 +7,8 @@
 
 namespace ferry {
 
-// A region's curves, as traversal sees them. A leaf of `nodes` is a whole CurveTree, and a
-// primitive is a StoredSegment.
+// A region's curves, as traversal sees them. A leaf of `nodes` is a whole CurveTree, for a
+// SegmentSearch, and a primitive is a StoredSegment.
 class CurveSegments {
  public:
   struct Record {
@@ -34,26 +34,6 @@ class CurveSegments {
   static void fetch_leaf(const Region& region, uint32_t) { prefetch(region.curves.trees.data()); }
   static void fetch_surface(const Region& region, const Record& record) {
     prefetch(&region.curves.points[record.point]);
-  }
-
-  static bool search_leaf(const Region& region, uint32_t first, uint32_t count, const LeafRay& ray,
-                          auto offer) {
-    if (ray.traits.passes_fibres) return false;
-    const CurveView& curves = region.curves;
-    for (const TimedCurveTree& timed : curves.trees.subspan(first, count)) {
-      const KeyPair keys = KeyPair::at(ray.traits.time, timed.spans + 1);
-      if (keys.from != timed.span) continue;
-      const float time = keys.weight;
-      CurveSearch search(timed.tree, curves.nodes.data(), curves.segments.data(),
-                         curves.points.data(), ray.ray.ray, time);
-      for (uint32_t point; (point = search.next(ray.limit)) != CurveSearch::kNone;) {
-        const std::optional<CurveHit> hit =
-            meet(StoredSegment(curves, point).at(time), ray.ray.ray, ray.traits.leaves_fibre);
-        if (hit && to_float(hit->distance) <= ray.limit && offer(point, to_float(hit->distance)))
-          return true;
-      }
-    }
-    return false;
   }
 
   static CurveSurface surface(const StoredSegment& segment, const Ray& ray,

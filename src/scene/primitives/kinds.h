@@ -13,8 +13,8 @@ namespace ferry {
 // CONTRIBUTING.md shows how to add one. Hits travel with their numbers.
 using Primitives = KindList<Triangles, CurveSegments, MovingTriangles, Bricks>;
 
-// Traversal has loops of its own for plain triangles and for bricks. Every other kind searches its
-// own leaves:
+// Traversal has loops of its own for plain triangles, curves and bricks. Every other kind searches
+// its own leaves:
 //
 //   static bool search_leaf(const Region&, uint32_t first, uint32_t count, const LeafRay&,
 //                           auto offer);
@@ -26,6 +26,7 @@ using Primitives = KindList<Triangles, CurveSegments, MovingTriangles, Bricks>;
 // `fetch_surface`, `uv`, `owns` and `hash` of Triangles.
 template <typename Kind>
 inline constexpr bool kSearchesItself =
-    !std::is_same_v<Kind, Triangles> && !std::is_same_v<Kind, Bricks>;
+    !std::is_same_v<Kind, Triangles> && !std::is_same_v<Kind, CurveSegments> &&
+    !std::is_same_v<Kind, Bricks>;
 
 }  // namespace ferry

@@ -94,6 +94,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
                                 const HeldTexels* held) {
   const ScopedActivity doing(Activity::kForwarding);
   routes_ = &routes;
+  listed_here_.fill(0);
   held_ = held;
   const uint64_t evictions = regions_.evictions();
   try {
@@ -486,9 +487,14 @@ void BundleTracer::park(Attempt attempt, Landing& landing) {
 const CarriedInstance* BundleTracer::instance_to_search_first(const Landing& landing) {
   const CarriedInstance* instance = caster_.carried().instance_of(landing.hit, map_);
   const Scatter& scatter = landing.scatter;
-  if (instance == nullptr || (!scatter.next && scatter.shadows.empty())) return nullptr;
+  if (instance == nullptr || instance->bounds.empty() || (!scatter.next && scatter.shadows.empty()))
+    return nullptr;
+  uint64_t& known = listed_here_[instance->id / 2 % listed_here_.size()];
+  if (known == instance->id) return nullptr;
   const Ray& ray = scatter.next ? scatter.next->ray : scatter.shadows.front().ray;
-  return first_region_if_abroad(ray) ? instance : nullptr;
+  if (first_region_if_abroad(ray)) return instance;
+  known = instance->id;
+  return nullptr;
 }
 
 void BundleTracer::discard_rays() {

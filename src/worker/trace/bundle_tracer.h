@@ -107,6 +107,8 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   WalkMemo walk_memo_{kept_.get(), job_, *frame_};
 
   const Routes* routes_ = nullptr;
+  // Instances that a ray has left in this turn with no need to hop. A path in a cloud asks often.
+  std::array<uint64_t, 32> listed_here_{};
   const HeldTexels* held_ = nullptr;
   Wave<PathRay> paths_;
   Wave<PathRay> cast_paths_;  // The last wave of those, which are shaded where they lie.

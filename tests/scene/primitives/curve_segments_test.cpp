@@ -74,12 +74,17 @@ void search(const Region& region, const Ray& ray, float time, Found& nearest) {
     nearest = std::min(nearest, {distance, CurveSegments::records(region)[primitive].index});
     return false;
   };
-  walk_bvh(CurveSegments::nodes(region), aimed.slab, nearest.first,
-           [&](uint32_t first, uint32_t count) {
-             CurveSegments::search_leaf(
-                 region, first, count, {aimed, nearest.first, traits, 0, Goal::kClosestHit}, offer);
-             return Walk::kContinue;
-           });
+  walk_bvh(CurveSegments::nodes(region), aimed.slab, nearest.first, [&](uint32_t leaf, uint32_t) {
+    const TimedCurveTree& tree = region.curves.trees[leaf];
+    if (!SegmentSearch::is_needed(tree, traits)) return Walk::kContinue;
+    SegmentSearch segments(region.curves, tree,
+                           {aimed, nearest.first, traits, 0, Goal::kClosestHit});
+    while (segments.descend()) {
+      segments.screen();
+      segments.meet_candidates(offer);
+    }
+    return Walk::kContinue;
+  });
 }
 
 TEST(CurveSegments, NoTreeAndNoCutChangesAHit) {
