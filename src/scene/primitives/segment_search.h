@@ -1,5 +1,7 @@
 #pragma once
 
+#include <algorithm>
+
 #include "scene/primitives/curve_segments.h"
 
 namespace ferry {

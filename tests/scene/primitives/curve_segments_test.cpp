@@ -1,4 +1,4 @@
-#include "scene/primitives/curve_segments.h"
+#include "scene/primitives/segment_search.h"
 
 #include "bake/placed_mesh.h"
 #include "bake/primitives/curve_welding.h"
