@@ -63,6 +63,16 @@ boxes about a ray's start must all be opened anyway, several are taken at once. 
 | Prefetching the next nodes, and a node's leaves | 1.07 to 1.29 in two runs; 1.33 with the above |
 | Waves of 32 or 128 paths, or each shadow ray cast beside its path | None. Not committed. |
 
+**Several rays at once.** A search now goes in three stages, each of which prefetches for the next, and eight rays take turns. Few of a caster's 64 rays reach a tree in the same round, so they wait there until 24 have, or half of those under way.
+These are µs a path of the [production harbor](production-harbor.md)'s `fur`, with 1.3 M hairs on the hero. The runs were side by side, and gave equal bits.
+
+| Rays that take turns; that gather | 1; 1 | 8; 1 | 4; 24 | **8; 24** | 12; 32 |
+|---|---|---|---|---|---|
+| | 62.0 | 59.6 | 55.1 | **55.5** | 54.8 |
+
+Gathering also took `cloud` from 34.3 to 32.0. The guess had been a gain of 1.3, and that fewer boxes at once would then be better. One, two and three boxes took 1.13, 1.05 and 1.04 times as long as four.
+Half of a leaf's time is still in the loads of its points, although they are prefetched.
+
 ## Shadow rays
 
 Most of a fibre's shadow rays point where it sends next to no light. Those whose throughput times BSDF is under a limit now play roulette.
@@ -84,7 +94,7 @@ runs, one of them beside Ferry's four. The variances are from four seeds. Cycles
 
 **The roofline.** A ray opens 15 nodes of about 110 instructions and 12 leaves of about 150, and makes two exact tests of about 400. With shading that is some 6,000
 instructions, or 0.6 µs at four a cycle. It takes 3 µs here, with both threads of every core busy. It touches about 200 cache lines, two thirds of them for the points of
-its leaves. Eight-bit copies of those in each leaf would cut that to 80, for 12 bytes a segment, which three keys cannot afford. Interleaving rays, as the caster of triangles does, was not tried.
+its leaves. Eight-bit copies of those in each leaf would cut that to 80, for 12 bytes a segment, which three keys cannot afford.
 
 **On a farm** of five workers of 128 MB, the pale groom of 168 MB took 1.05 times one process's CPU, with 0.08 hops a ray.
 
