@@ -16,7 +16,7 @@ The importer gave the world an instance for every leaf. Three levels of 100 bake
 - **That pose is rounded in the world, but the member's box is tested in the nest.** The two can differ by a float's step there. A scene is wide before that
   reaches a 256th of a mesh, so each member's box grows by as much. A wide scene keeps what the rounding added, and a nest too large for its own floats makes its scene wide.
 - **The survey keeps the members on disk,** and goes over each nest once the nests in it are done: for its hull, its tolerance, its bounds and its counts.
-- **A level stays a nest if that saves over 1,024 instances,** and it has more than four members. If the nests are then too deep or too many, that threshold doubles until they are not.
+- **A level stays a nest if that saves over 1,024 instances,** or a million if it is [very wide](bugs/far-nest-is-misplaced.md), and it has more than four members. If the nests are then too deep or too many, that threshold doubles until they are not.
 - **Emitters are lifted out** while the light table could hold them, since a row has one leg of motion and the id of one instance of the world. That costs no more than the
   table does. Rows for chains of poses were not built: they would help only scenes in which most emitters have no row anyway.
 - **Nests that overlap without end are refused.** Six levels of 100 in one spot take a few lines, and one ray would take hours. The survey estimates the

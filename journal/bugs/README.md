@@ -52,6 +52,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [Nested instances in a map's coordinates were misplaced, and vanished if they turned](far-nest-is-misplaced.md)
 - [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
 - [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
 - [Skin that is far from the origin lets too much light through](far-skin-is-too-clear.md)
@@ -265,6 +266,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: hangs
 
+- [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
 - [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`

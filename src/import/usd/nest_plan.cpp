@@ -11,6 +11,10 @@ namespace {
 
 // A nest costs a region, and its rays a step, so it must save more instances than this.
 constexpr double kLeastSaving = 1024;
+// An instance turns its nest in floats, which moves the ends of one this wide by a hundredth of a
+// unit. So such a nest must save far more.
+constexpr double kWideNest = 0x1p18;
+constexpr double kLeastSavingIfWide = 0x1p20;
 // A farm places only so many regions.
 constexpr size_t kMostNests = 20'000;
 // How many instances may be added to make the nests shallow enough, or few enough.
@@ -76,7 +80,9 @@ Outcome choose_nests(std::span<Prototype* const> prototypes, AllFacts& facts, do
       outer->members += static_cast<double>(copies.count) * (inner->is_nest ? 1 : inner->members);
     }
     const double saving = (own.listed - 1) * max(outer->members - 1, 0.0);
-    outer->is_nest = outer->members > Prototype::kFewInstances && saving > least_saving;
+    const bool is_wide = max_component(outer->origins.upper - outer->origins.lower) > kWideNest;
+    outer->is_nest = outer->members > Prototype::kFewInstances && saving > least_saving &&
+                     (!is_wide || saving > kLeastSavingIfWide);
     if (!outer->is_nest) {
       outcome.added += saving;
       continue;

@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "bake/bounds.h"
 #include "bake/source.h"
 #include "geometry/instance_number.h"
 
@@ -36,6 +37,7 @@ struct Prototype {
   int depth = 0;
   double inner_instances = 0;  // What its copies multiply out to.
   std::vector<Copies> copies;
+  Bounds origins;         // Of all the meshes in it, at any depth.
   std::string place;      // Of one of those.
   uint64_t in_world = 0;  // Its instances there that wait for the plan.
 

@@ -1,11 +1,23 @@
 #include "import/usd/prototypes.h"
 
+#include "bake/placings.h"
+
 namespace ferry::usd {
 namespace {
 
 constexpr uint64_t kEntryBytes = 64;
 
 AssetKey key_of_nest(const Prototype& prototype) { return hash_of(prototype.key, 1) | 1; }
+
+// An instance turns its nest in floats, so a nest that is far from its own zero is kept about its
+// midst.
+Vec3d origin_of_nest(const Prototype& prototype) {
+  const auto [lower, upper] = prototype.origins;
+  const Vec3d midst = (lower + upper) / 2.0;
+  const bool is_far =
+      is_finite(midst) && max_component(abs(midst)) > 4 * max_component(upper - lower);
+  return is_far ? midst : Vec3d{};
+}
 
 InstanceNumber after(InstanceNumber first, size_t count) {
   if (!first) return std::nullopt;
@@ -14,11 +26,12 @@ InstanceNumber after(InstanceNumber first, size_t count) {
 
 }  // namespace
 
-Prototype* Prototypes::receive_geometry(const Record& record) {
+Prototype* Prototypes::receive_geometry(const Record& record, Vec3d origin) {
   const Json into = record.fields()["into"];
   if (!into) return nullptr;
   Prototype& prototype = open(into);
   prototype.has_meshes = true;
+  prototype.origins.add(origin);
   return &prototype;
 }
 
@@ -100,6 +113,9 @@ void Prototypes::add_copies(Prototype& outer, const Copies& copies, const std::s
   if (inner.flat_instances() == 0) return;
   charge_entry(place, "within prototypes");
   outer.copies.push_back(copies);
+  for_each(copies, [&](const Placing& own) {
+    outer.origins.add(placed(inner.origins, own.keys.keys()[0]));
+  });
   outer.inner_instances += static_cast<double>(copies.count) * inner.flat_instances();
   outer.holds_volumes = outer.holds_volumes || inner.holds_volumes || inner.is_volume;
   if (outer.place.empty()) outer.place = place;
@@ -113,6 +129,7 @@ void Prototypes::add_volume(const Record& record, const std::function<Transform(
   Prototype& inner = entry->second;
   inner.key = hash_text(name) | 1;
   inner.has_meshes = inner.is_volume = true;
+  inner.origins.add(Vec3d{});
   close(inner);
   add_copies(outer, keep(inner, std::array{fill(inner.key)}, 1, {}), record.place());
 }
@@ -121,8 +138,9 @@ void Prototypes::finish() {
   if (waiting_.size() == 0) return;
   plan_nests(closed_);
   for (const Prototype* prototype : closed_) {
-    if (prototype->is_nest)
-      place_members(*prototype, {}, {.place = prototype->place, .nest = key_of_nest(*prototype)});
+    if (!prototype->is_nest) continue;
+    place_members(*prototype, {Transform::translate(-origin_of_nest(*prototype))},
+                  {.place = prototype->place, .nest = key_of_nest(*prototype)});
   }
   for (uint64_t offset = 0; offset < waiting_.size();) {
     const Waiting waiting = waiting_.read<Waiting>(offset, 1)[0];
@@ -143,7 +161,8 @@ void Prototypes::finish() {
 
 void Prototypes::place(const Prototype& prototype, const Placing& placing, const Target& target) {
   if (prototype.is_nest) {
-    give(key_of_nest(prototype), prototype.holds_volumes, placing, target);
+    give(key_of_nest(prototype), prototype.holds_volumes,
+         placing * Placing{Transform::translate(origin_of_nest(prototype))}, target);
   } else {
     place_members(prototype, placing, target);
   }

@@ -22,8 +22,8 @@ class Prototypes {
   Prototypes(SceneSink& sink, uint64_t memory)
       : sink_(sink), memory_(memory), scratch_(sink.scratch()) {}
 
-  // The one that a record of geometry is for, or null for the world.
-  Prototype* receive_geometry(const Record& record);
+  // The one that a record of geometry is for, or null for the world. Its points are about `origin`.
+  Prototype* receive_geometry(const Record& record, Vec3d origin);
   void add_instances(const Record& record);
   // A volume needs a prototype to itself. `fill` gives that its meshes, and returns where it stands
   // in the record's own.

@@ -130,9 +130,10 @@ class StreamReader {
   template <typename Geometry>
   void add_geometry(const Record& record, Geometry geometry) {
     const std::vector<Transform> given = record.array<Transform>(record.fields()["transform"]);
-    Prototype* const prototype = prototypes_.receive_geometry(record);
+    const Transform to_outer = given.empty() ? Transform{} : given[0];
+    Prototype* const prototype = prototypes_.receive_geometry(record, to_outer.translation);
     const AssetKey key = prototype != nullptr ? prototype->key : 0;
-    const std::optional<Transform> transform = invertible(given.empty() ? Transform{} : given[0]);
+    const std::optional<Transform> transform = invertible(to_outer);
     if (!transform) return;
 
     const uint64_t memory = min(memory_for(geometry, record.size()), work_memory_);

@@ -12,6 +12,7 @@ from usd_volumes import box, smoke, volume
 SKY = [{"type": "environment"}]
 LIT = [*SKY, {"type": "distant", "irradiance": 3, "direction": [1, -1, -1]}]
 MOVING_CAMERA = 'over "camera" {\ndouble shutter:open = 0\ndouble shutter:close = 1\n}'
+COLLECTS = 'prepend apiSchemas = ["MaterialBindingAPI", "CollectionAPI:some"]'
 GRID = [(x / 6, y / 6, 0) for x in range(6) for y in range(6)]
 
 
@@ -53,6 +54,14 @@ class NestTest(UsdTest):
         self.stage(*prims)
         return self.layer("blurred.usda", MOVING_CAMERA, metadata="subLayers = [@stage.usda@]")
 
+    def write_levels(self, leaf, *body, arc="references"):
+        """Each of 1.usda to 7.usda has that body, and 36 native instances of the one before."""
+        self.layer("0.usda", prim("Xform", "level", leaf))
+        for level in range(1, 8):
+            inner = f"instanceable = true\n{arc} = @{level - 1}.usda@</level>"
+            copies = [posed(f"copy_{i}", translate=place, scale=(0.15,) * 3, metadata=inner) for i, place in enumerate(GRID)]
+            self.layer(f"{level}.usda", prim("Xform", "level", *body, *copies, metadata=COLLECTS if body else ""))
+
     def orchard(self, leaf, *prims, is_nested=True, moves=False):
         """Fifty trees of 36 leaves before a wall. A leaf is about one unit across."""
         places = [(x - 0.5, y - 0.5, (7 * x + 3 * y) % 0.7) for x, y, _ in GRID]
@@ -89,11 +98,7 @@ class Cost(NestTest):
         seasons = 'variantSet "season" = {\n"summer" {\n}\n"winter" {\n}\n}'
         painted = "rel collection:all:includes = </forest>\nrel material:binding:collection:all = [</forest.collection:all>, </red>]"
         for arc in "references", "payload":
-            self.layer("0.usda", prim("Xform", "level", prim("Cube", "leaf")))
-            for level in range(1, 8):
-                inner = f"instanceable = true\n{arc} = @{level - 1}.usda@</level>"
-                copies = [posed(f"copy_{i}", translate=place, scale=(0.15,) * 3, metadata=inner) for i, place in enumerate(GRID)]
-                self.layer(f"{level}.usda", prim("Xform", "level", *copies))
+            self.write_levels(prim("Cube", "leaf"), arc=arc)
             whole = 'references = @7.usda@</level>\nvariantSets = "season"\nprepend apiSchemas = ["MaterialBindingAPI", "CollectionAPI:all"]'
             forest = posed("forest", seasons, painted, translate={0: (0, 0, 0), 1: (1, 0, 0)}, metadata=whole)
             info = self.info(self.layer("stage.usda", forest, material("red", "UsdPreviewSurface")), "--variant", "season=winter")
@@ -129,6 +134,43 @@ class Cost(NestTest):
             self.assert_fails(("bake", self.stage(inner), "-o", "baked"), "/level", reason)
 
 
+class CopiesThatMayDiffer(NestTest):
+    timeout = 120
+
+    def forest(self, levels=7):
+        return posed("forest", scale=(4, 4, 4), metadata=f"references = @{levels}.usda@</level>")
+
+    def test_a_rig_does_not_look_into_instances_that_it_cannot_pose(self):
+        self.write_levels(prim("Cube", "leaf"))
+        skinned = 'prepend apiSchemas = ["SkelBindingAPI"]'
+        unit = "[((1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1))]"
+        bones = prim("Skeleton", "bones", 'uniform token[] joints = ["a"]', *(f"uniform matrix4d[] {pose}Transforms = {unit}" for pose in ("bind", "rest")))
+        hero = prim("Cube", "hero", "int[] primvars:skel:jointIndices = [0]\nfloat[] primvars:skel:jointWeights = [1]", metadata=skinned)
+        stage = self.stage(prim("SkelRoot", "set", "rel skel:skeleton = <bones>", bones, hero, self.forest(), metadata=skinned))
+        self.assertEqual(self.info(stage)["instances"], 7 * 36)
+
+    def test_collections_that_reach_inside_at_every_level(self):
+        painted = "rel collection:some:includes = [<copy_3>, <copy_8/copy_1>]\nrel material:binding:collection:some = [</level.collection:some>, <red>]"
+        self.write_levels(square("leaf"), painted, glowing("red", (1, 0, 0)))
+        self.assertEqual(self.info(self.stage(self.forest(5)))["instanced_triangles"], 2 * 36**5)
+
+        own = 'over "copy_20" {\nrel collection:some:includes = [<copy_30>]\n}'
+        stage = self.stage(posed("forest", own, scale=(4, 4, 4), metadata="references = @2.usda@</level>"))
+        nested = self.emission(stage)
+        self.write("2.usda", (self.folder / "2.usda").read_text().replace("instanceable = true", ""))
+        self.assertGreater(nested.max(), 0.4)
+        numpy.testing.assert_allclose(nested, self.emission(stage), atol=1e-5)
+
+    def test_too_many_that_must_be_read_one_by_one_are_refused(self):
+        painted = 'pathExpression collection:some:membershipExpression = "//leaf"\nrel material:binding:collection:some = [</set.collection:some>, </red>]'
+        for leaf, binding in ('uniform token[] xformOpOrder = ["!resetXformStack!"]', ""), ("", painted):
+            self.write_levels(prim("Cube", "leaf", leaf))
+            stage = self.stage(prim("Xform", "set", binding, self.forest(), metadata=COLLECTS), glowing("red", (1, 0, 0)))
+            self.assert_fails(("info", stage), "/set/forest/copy_0", "one by one")
+        self.write_levels(prim("Cube", "leaf", "int[] primvars:skel:jointIndices = [0]"))
+        self.assert_fails(("info", self.stage(prim("SkelRoot", "set", self.forest()))), "/set", "one by one")
+
+
 class Looks(NestTest):
     def assert_looks_flat(self, leaf, *prims, moves=False, tolerance=0.02, instances=200, **shot):
         """Compares the means of blocks of pixels, in every channel."""
@@ -156,6 +198,20 @@ class Looks(NestTest):
         across = next(name for name in flat.channels if name.startswith("motion"))
         self.assertGreater(abs(nested[across]).max(), 0.5)
         self.assertLess(abs(nested[across] - flat[across]).mean(), 0.003)
+
+    def test_a_nest_in_a_maps_coordinates_that_its_instances_bring_back(self):
+        def grove(east, turn, *strays):
+            tile = prim("Xform", "tile", instancer("leaves", square("leaf"), GRID, 0.1, at(east, 0)), *strays, specifier="class")
+            back = posed("back", translate=(-east, 0, 0), metadata="references = </tile>\ninstanceable = true")
+            copies = [posed(f"copy_{i}", back, translate=(i % 8, i // 8, i), rotateZ={0: 37 * i, 1: 37 * i + turn}) for i in range(32)]
+            return self.render(self.blurred(tile, *copies), transparent_sky=True, bounces=0, spp=16)["A"]
+
+        for turn in 0, 100:
+            near = grove(0, turn)
+            for strays in [square("at_zero")], []:
+                with self.subTest(turn=turn, strays=len(strays)):
+                    self.assertLess(abs(grove(4e6, turn, *strays) - near).mean(), 0.005)
+        self.assertLess(self.info("blurred.usda")["instances"], 36 * 32)
 
     def test_volumes(self):
         puff = volume(self.folder, "leaf", [box((0, 0, 0), (1, 1, 1))], bound("/tree/leaves/one/smoke"))

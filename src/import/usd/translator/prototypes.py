@@ -6,13 +6,14 @@ import itertools
 from collections.abc import Iterable
 
 import numpy
-from pxr import Sdf, UsdGeom, UsdLux, UsdSkel
+from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdSkel
 
 from composition.bindings import CollectionReach
+from composition.distinct import CopyCounter, require_few_readings
 from composition.identity import identity_of
 from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
-from composition.traversal import compose, is_projective
+from composition.traversal import Scope, compose, is_projective
 from geometry.curve_records import in_records
 from geometry.curves import read_curves
 from geometry.instance_tables import fit_a_table, write_tables
@@ -97,6 +98,7 @@ class SceneWriter:
         self._known = {}  # By those, and the values of the primvars that it read.
         self._identities = {}
         self._collections = CollectionReach()
+        self._copies = CopyCounter()
         self._particular = set()  # The roots of the prototypes that depend on more than their traits.
         self._light_shapes = itertools.count()
         self.world = Space(None)
@@ -304,15 +306,17 @@ class SceneWriter:
         """Its key is made from all that is in it. Its traits and primvars only save reading it again."""
         if len(scope.prototypes) > DEEPEST_NESTING:
             raise ValueError(f"instances are nested more than {DEEPEST_NESTING} deep")
-        traits = self._traits_of(root, identity, scope)
+        # A collection can bind a material to any prim of any one instance.
+        reach = self._collections.within(root) if scope.binds_collections else ()
+        if reach is None:
+            self._particular.add(root.GetPath())
+        traits = self._traits_of(root, identity, scope), reach
 
         def values_of(entries):
             found = (self._primvars.find_again(root, entry, scope) for entry in sorted(entries))
             return digest([primvar and (primvar.table or primvar.values[0]) for primvar in found])
 
-        # A collection can bind a material to any prim of any one instance.
-        is_divided = scope.binds_collections and self._collections.divides(root)
-        if (entries := self._last_read.get(traits)) is not None and not is_divided:
+        if (entries := self._last_read.get(traits)) is not None:
             if known := self._known.get((traits, entries, values_of(entries))):
                 return known
         inner = dataclasses.replace(
@@ -334,11 +338,22 @@ class SceneWriter:
             for item in items:
                 self._write(item, self._prototypes[key])
         self._prototypes[key].primvars |= {name for name, is_for_material in log if is_for_material}
-        unshared = (self._particular, self._context.stage.instances_in_use)
-        if not is_divided and not any(root.GetPath() in roots for roots in unshared):
+        if not self._is_particular(root.GetPath()):
             entries = self._last_read[traits] = frozenset(log)
             self._known[traits, entries, values_of(entries)] = self._prototypes[key]
+        elif root.IsInstance():
+            self._require_few_copies(root, scope)
         return self._prototypes[key]
+
+    def _is_particular(self, root: Sdf.Path) -> bool:
+        return root in self._particular or root in self._context.stage.instances_in_use
+
+    def _require_few_copies(self, instance: Usd.Prim, scope: Scope) -> None:
+        """Of one that is read afresh each time, within others that are too."""
+        for path in (path for path, _ in scope.prototypes if self._is_particular(path)):
+            if (outer := self._context.stage.usd.GetPrimAtPath(path)).IsInstance():
+                reason = "a skeleton, a reset of the transforms or a collection's expression may set each apart"
+                require_few_readings(self._copies.under(outer)[instance.GetPrototype().GetPath()], reason)
 
     def _signature_of(self, item):
         if isinstance(item, Surface):

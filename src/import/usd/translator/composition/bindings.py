@@ -1,5 +1,7 @@
 """The material that is bound to a prim, for a list of purposes."""
 
+from collections.abc import Iterator
+
 from pxr import Sdf, Usd, UsdShade
 
 
@@ -15,32 +17,63 @@ def bound_material(prim: Usd.Prim, purposes: tuple[str, ...]) -> tuple[UsdShade.
 
 
 class CollectionReach:
-    """Tells whether collections may bind materials to some of what is under a prim, and not to the prim likewise."""
+    """Tells how collections bind materials to some of what is under a prim, and not to the prim likewise."""
 
     def __init__(self) -> None:
-        self._divided: dict[Sdf.Path, set[Sdf.Path] | None] = {}  # By collection. None stands for any prim.
+        self._members: dict[Sdf.Path, _Members] = {}  # By collection.
 
-    def divides(self, root: Usd.Prim) -> bool:
-        for path in root.GetPath().GetPrefixes():
-            for link in root.GetStage().GetPrimAtPath(path).GetAuthoredRelationships():
-                if not link.GetName().startswith("material:binding:collection:"):
-                    continue
-                collection = UsdShade.MaterialBindingAPI.CollectionBinding(link).GetCollection()
-                if not collection:
-                    return True
-                if (name := collection.GetCollectionPath()) not in self._divided:
-                    self._divided[name] = _divided_by(collection)
-                if (divided := self._divided[name]) is None or root.GetPath() in divided:
-                    return True
-        return False
+    def within(self, root: Usd.Prim) -> tuple | None:
+        """Two instances that have equal results, and one material themselves, are bound alike throughout.
+        It is None if that cannot be told, as for an expression."""
+        path = root.GetPath()
+        bindings, is_divided = [], False
+        for link in _bindings_over(root):
+            rules: tuple = ()
+            if link.GetName().startswith("material:binding:collection:"):
+                if not (members := self._members_of(link)):
+                    return None
+                rules = members.rules_for(path)
+                is_divided = is_divided or path in members.inner_rules
+            if link.GetPrim() == root:
+                targets = tuple(target.MakeRelativePath(path) if target.HasPrefix(path) else target for target in link.GetForwardedTargets())
+                bindings.append((link.GetName(), link.GetMetadata("bindMaterialAs"), targets, rules))
+            elif rules != (None, frozenset()):
+                bindings.append((link.GetPath(), None, (), rules))
+        return (root.HasAPI(UsdShade.MaterialBindingAPI), *bindings) if is_divided else ()
+
+    def _members_of(self, link: Usd.Relationship) -> "_Members | None":
+        if not (collection := UsdShade.MaterialBindingAPI.CollectionBinding(link).GetCollection()):
+            return None
+        if (name := collection.GetCollectionPath()) not in self._members:
+            self._members[name] = _Members(collection)
+        return self._members[name] if self._members[name].is_list else None
 
 
-def _divided_by(collection: Usd.CollectionAPI) -> set[Sdf.Path] | None:
-    query = collection.ComputeMembershipQuery()
-    if not query.UsesPathExpansionRuleMap():
-        return None
-    rules = query.GetAsPathExpansionRuleMap().items()
-    return {above for path, rule in rules for above in (path if rule == "explicitOnly" else path.GetParentPath()).GetPrefixes()}
+class _Members:
+    """A collection's rules, each of which includes or excludes a path."""
+
+    def __init__(self, collection: Usd.CollectionAPI) -> None:
+        query = collection.ComputeMembershipQuery()
+        self.is_list = query.UsesPathExpansionRuleMap()
+        self._rules = query.GetAsPathExpansionRuleMap()
+        self.inner_rules: dict[Sdf.Path, list[Sdf.Path]] = {}  # By each prim whose parts they treat differently.
+        for path, rule in self._rules.items():
+            for above in (path if rule == "explicitOnly" else path.GetParentPath()).GetPrefixes():
+                self.inner_rules.setdefault(above, []).append(path)
+
+    def rules_for(self, root: Sdf.Path) -> tuple[str | None, frozenset]:
+        """The one by which it includes a prim's descendants, if it does, and then the exceptions."""
+        outer = (self._rules.get(path) for path in reversed([Sdf.Path.absoluteRootPath, *root.GetPrefixes()]))
+        nearest = next((rule for rule in outer if rule not in (None, "explicitOnly")), "exclude")
+        inner = frozenset((path.MakeRelativePath(root), self._rules[path]) for path in self.inner_rules.get(root, ()))
+        return None if nearest == "exclude" else nearest, inner
+
+
+def _bindings_over(prim: Usd.Prim) -> Iterator[Usd.Relationship]:
+    for path in prim.GetPath().GetPrefixes():
+        for link in prim.GetStage().GetPrimAtPath(path).GetAuthoredRelationships():
+            if link.GetName().startswith("material:binding"):
+                yield link
 
 
 def _is_for(binding: Usd.Relationship, purpose: str) -> bool:

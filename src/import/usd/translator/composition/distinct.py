@@ -1,10 +1,12 @@
-"""A walk that takes no longer for instances within instances than their source is long."""
+"""Walks that take no longer for instances within instances than their source is long."""
 
+from collections import Counter
 from collections.abc import Iterator
 
 from pxr import Sdf, Usd, UsdSkel
 
 ACTIVE_PRIMS = Usd.TraverseInstanceProxies(Usd.PrimIsActive)
+MOST_READINGS = 1 << 20  # Of one prototype, under one prim.
 
 
 def distinct_prims(root: Usd.Prim, seen: set[tuple[Sdf.Path, bool]] | None = None) -> Iterator[Usd.Prim]:
@@ -20,3 +22,28 @@ def distinct_prims(root: Usd.Prim, seen: set[tuple[Sdf.Path, bool]] | None = Non
             if (key := (prim.GetPrototype().GetPath(), rig is None)) in seen:
                 prims.PruneChildren()
             seen.add(key)
+
+
+class CopyCounter:
+    """Counts native instances as if they were multiplied out."""
+
+    def __init__(self) -> None:
+        self._in_prototypes: dict[Sdf.Path, Counter[Sdf.Path]] = {}
+
+    def under(self, root: Usd.Prim) -> Counter[Sdf.Path]:
+        """By prototype."""
+        if root.IsInstance():
+            if (shared := root.GetPrototype().GetPath()) not in self._in_prototypes:
+                self._in_prototypes[shared] = self.under(root.GetPrototype())
+            return self._in_prototypes[shared]
+        copies: Counter[Sdf.Path] = Counter()
+        for prim in Usd.PrimRange(root.GetPrimInPrototype() if root.IsInstanceProxy() else root, Usd.PrimIsActive):
+            if prim.IsInstance():
+                copies[prim.GetPrototype().GetPath()] += 1
+                copies.update(self.under(prim))
+        return copies
+
+
+def require_few_readings(copies: int, reason: str) -> None:
+    if copies > MOST_READINGS:
+        raise ValueError(f"{copies:,} nested instances would be read one by one, since {reason}; the limit is {MOST_READINGS:,}")

@@ -4,7 +4,7 @@ import re
 
 from pxr import Sdf, Usd
 
-from composition.distinct import ACTIVE_PRIMS
+from composition.distinct import distinct_prims
 
 # In a membership expression, as in "%/World:heroes", or "%:heroes" on the same prim.
 NAMED_COLLECTION = re.compile(r"%([^\s:()]*):([\w:]+)")
@@ -19,12 +19,18 @@ def load_targets(stage, link):
         if path not in seen:
             seen.add(path)
             if (prim := stage.find(path, needed_by)) and path.IsPropertyPath():
-                stage.note_use_of_properties(prim)
+                # CollectionReach accounts for the collections that are bound on an instance or above it.
+                if not (_is_collection(path) and prim.GetPath().HasPrefix(needed_by)):
+                    stage.note_use_of_properties(prim)
                 pending += _targets_of(prim, path)
 
 
+def _is_collection(path: Sdf.Path) -> bool:
+    return bool(path.name.startswith("collection:") and Usd.CollectionAPI.IsCollectionAPIPath(path))
+
+
 def _targets_of(prim, path):
-    if path.name.startswith("collection:") and Usd.CollectionAPI.IsCollectionAPIPath(path):
+    if _is_collection(path):
         return _collections_in(prim, path.name)
     if relationship := prim.GetRelationship(path.name):
         return relationship.GetTargets()
@@ -61,7 +67,7 @@ def load_inherited_bindings(stage, prim):
 def load_rig(stage, root):
     """All that poses the prims under a root of skeletons, whether it is visible or not."""
     skeletons = set()
-    for path in [*_paths_above(root), *(prim.GetPath() for prim in Usd.PrimRange(root, ACTIVE_PRIMS))]:
+    for path in [*_paths_above(root), *(prim.GetPath() for prim in distinct_prims(root))]:
         for link in stage.load(stage.usd.GetPrimAtPath(path)).GetAuthoredRelationships():
             if link.GetName().startswith("skel:"):
                 load_targets(stage, link.GetPath())

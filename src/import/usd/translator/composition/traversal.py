@@ -7,6 +7,7 @@ import numpy
 from pxr import Gf, Sdf, UsdGeom, UsdShade, UsdSkel
 
 from composition.distinct import ACTIVE_PRIMS
+from composition.rigs import skeletons_under
 from composition.stage import UnreadablePayload
 from composition.targets import load_bindings, load_rig
 from composition.turns import to_parent
@@ -146,8 +147,7 @@ class Traversal:
                 changes["binds_collections"] = True
             if prim.IsA(UsdSkel.Root):
                 load_rig(self._stage, prim)
-                changes["skeletons"] = UsdSkel.Cache()
-                changes["skeletons"].Populate(UsdSkel.Root(prim), ACTIVE_PRIMS)
+                changes["skeletons"] = skeletons_under(prim)
         except UnreadablePayload as error:
             changes["fault"] = error
         return dataclasses.replace(outer, **changes)
