@@ -22,13 +22,13 @@ class CollectionReach:
     def __init__(self) -> None:
         self._members: dict[Sdf.Path, _Members] = {}  # By collection.
 
-    def within(self, root: Usd.Prim) -> tuple | None:
+    def within(self, root: Usd.Prim) -> tuple[object, ...] | None:
         """Two instances that have equal results, and one material themselves, are bound alike throughout.
         It is None if that cannot be told, as for an expression."""
         path = root.GetPath()
         bindings, is_divided = [], False
         for link in _bindings_over(root):
-            rules: tuple = ()
+            rules: tuple[object, ...] = ()
             if link.GetName().startswith("material:binding:collection:"):
                 if not (members := self._members_of(link)):
                     return None
@@ -61,7 +61,7 @@ class _Members:
             for above in (path if rule == "explicitOnly" else path.GetParentPath()).GetPrefixes():
                 self.inner_rules.setdefault(above, []).append(path)
 
-    def rules_for(self, root: Sdf.Path) -> tuple[str | None, frozenset]:
+    def rules_for(self, root: Sdf.Path) -> tuple[str | None, frozenset[tuple[Sdf.Path, str]]]:
         """The one by which it includes a prim's descendants, if it does, and then the exceptions."""
         outer = (self._rules.get(path) for path in reversed([Sdf.Path.absoluteRootPath, *root.GetPrefixes()]))
         nearest = next((rule for rule in outer if rule not in (None, "explicitOnly")), "exclude")
