@@ -121,7 +121,13 @@ class Repeats(FarmTest):
         return jobs, names, [worker["draining"] for worker in farm["workers"]]
 
     def test_every_request_twice_at_once_and_again_under_a_new_leader(self):
-        self.start_farm(3)
+        self.repeat_every_request(None)
+
+    def test_the_same_with_a_store(self):
+        self.repeat_every_request(self.folder / "store")
+
+    def repeat_every_request(self, store):
+        self.start_farm(3, store=store)
         echo = self.start_echo()
 
         def ferry(*arguments):
@@ -145,6 +151,7 @@ class Repeats(FarmTest):
             ferry(change[0], held, *change[1:])
         ferry("drain", "worker-1")
         ferry("drain", "worker-1", "--undo")
+        backups = ferry("backup").split() if store else []
         before = self.settings()
         states = [(draft, "done", 0), (final, "done", 0), (held, "paused", 5), (dropped, "cancelled", 0)]
         self.assertEqual((before[0], list(before[1]), before[2]), (states, ["sail"], [False] * 3))
@@ -152,13 +159,14 @@ class Repeats(FarmTest):
         posts = [request for request in echo.requests if request[0] == "POST"]
         routes = json.loads((ROOT / "docs/openapi.json").read_text())["paths"]
         for route in routes.keys() - {"/v1/blobs/download", "/v1/jobs/{job}/denoise"}:  # Those only read.
-            if "post" in routes[route]:
+            if "post" in routes[route] and (store or "backups" not in route):
                 pattern = re.sub(r"\{\w+\}", "[^/]+", route)
                 self.assertTrue(any(re.fullmatch(pattern, path) for _, path, *_ in posts), route)
         self.farm.kill(self.farm.leader()[0])
         for request in reversed(posts):
             self.assertNotEqual(exchange(self.farm.leader()[1], *request)[0], 500)
         self.assertEqual(self.settings(), before)
+        self.assertEqual([path.suffix[1:] for path in self.folder.glob("store/backups/*")], backups)
         self.ferry("wait", final, "-o", "again.exr")
         reference = self.reference("baked", "--resolution", "64x32", "--spp", 5)
         for name in ("final.exr", "again.exr"):
