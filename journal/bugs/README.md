@@ -331,6 +331,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)
 - [The pages said nothing when something was amiss](pages-say-nothing.md)
 - [A USD material that absorbs could not be named by its path](absorbing-glass-cannot-be-named.md)
 - [Bad input that only a worker found gave exit 1](bad-input-exits-1-on-a-farm.md)

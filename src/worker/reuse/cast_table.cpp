@@ -13,7 +13,7 @@ constexpr uint64_t kLeastChunks = 64;
 
 void CastTable::Access::switch_to(uint64_t block) {
   number_ = block;
-  shard_ = &table_.shards_[scramble(block) % kShards];
+  shard_ = &table_.shards_[scramble(block) % table_.shards_.size()];
   lock_ = {};
   lock_ = std::unique_lock(shard_->mutex);
   const auto found = shard_->blocks.find(block);

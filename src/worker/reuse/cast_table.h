@@ -5,6 +5,7 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "base/units.h"
 #include "render/cast/carried_instances.h"
 #include "worker/reuse/cast_block.h"
 #include "worker/reuse/trail.h"
@@ -55,6 +56,11 @@ class CastTable {
     Block* block_ = nullptr;  // Null if the shard has none of that number.
   };
 
+  // `memory` is about the most that it could ever be given. A small table is small when empty too.
+  explicit CastTable(uint64_t memory = kGigabyte)
+      : shards_(clamp(memory / kBytesPerShard, kLeastShards, kMostShards)) {}
+
+  uint64_t bytes_when_empty() const { return sizeof(*this) + allocated_bytes(shards_); }
   // False if the table has nothing of that sample, and no room for it.
   bool covers(uint32_t sample) const { return !is_full_ || sample < end_sample_; }
   // Notes that the job uses the table, and returns whether any other has.
@@ -78,7 +84,9 @@ class CastTable {
   void clear();
 
  private:
-  static constexpr uint32_t kShards = 64;
+  static constexpr uint64_t kLeastShards = 2;
+  static constexpr uint64_t kMostShards = 64;
+  static constexpr uint64_t kBytesPerShard = 256 * kKilobyte;
   static constexpr uint64_t kNoJob = uint64_t{1} << 32;
   static constexpr uint64_t kSeveralJobs = kNoJob + 1;
 
@@ -100,7 +108,7 @@ class CastTable {
   void clear(Shard& shard);
   void drop_chunks_while(auto must_go);
 
-  std::array<Shard, kShards> shards_;
+  std::vector<Shard> shards_;
   std::mutex chunks_mutex_;  // It guards the next four. A shard's may be held before it.
   std::map<uint32_t, std::shared_ptr<TrailChunk>> chunks_;
   std::weak_ptr<CastTable> predecessor_;

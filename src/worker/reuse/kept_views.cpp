@@ -39,7 +39,7 @@ std::shared_ptr<CastTable> KeptViews::open(const std::string& artist, const View
   if (found != views_.end()) {
     views_.splice(views_.begin(), views_, found);
   } else {
-    views_.push_front({artist, key, std::make_shared<CastTable>()});
+    views_.push_front({artist, key, std::make_shared<CastTable>(memory_)});
   }
   View& view = views_.front();
   view.idle_since.reset();
@@ -51,7 +51,7 @@ std::shared_ptr<CastTable> KeptViews::open(const std::string& artist, const View
 uint64_t KeptViews::divide(uint64_t room) {
   std::map<std::string_view, std::vector<View*>> by_artist;
   for (View& view : views_) {
-    view.need = sizeof(CastTable) + view.table->bytes();
+    view.need = view.table->bytes_when_empty() + view.table->bytes();
     if (view.is_in_use())
       view.need += clamp(view.need, room / kLeastStepShare, room / kMostStepShare);
     by_artist[view.artist].push_back(&view);
@@ -65,7 +65,8 @@ uint64_t KeptViews::divide(uint64_t room) {
   for (View& view : views_) {
     const uint64_t more = view.is_in_use() ? min(left, kFreeStep) : 0;
     left -= more;
-    const uint64_t limit = max<uint64_t>(view.share + more, sizeof(CastTable)) - sizeof(CastTable);
+    const uint64_t empty = view.table->bytes_when_empty();
+    const uint64_t limit = max(view.share + more, empty) - empty;
     has_freed_ |= limit < view.table->bytes();
     const uint64_t for_hits = view.most / 4 + view.framing.paths * kHitBytesPerPath;
     view.table->set_limit(limit, view.most - min(view.most, for_hits));

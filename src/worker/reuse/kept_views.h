@@ -2,6 +2,7 @@
 
 #include <list>
 
+#include "base/units.h"
 #include "runtime/runtime.h"
 #include "worker/reuse/view_key.h"
 
@@ -23,6 +24,9 @@ class KeptViews {
 
     friend bool operator==(const Framing&, const Framing&) = default;
   };
+
+  // `memory` is about the most room that it will ever have.
+  explicit KeptViews(uint64_t memory = kGigabyte) : memory_(memory) {}
 
   // A view is in use for as long as the caller has its table. A new one has no room until `divide`.
   // Its trails replace those of the artist's last view of which it is an edit.
@@ -52,6 +56,7 @@ class KeptViews {
 
   static uint64_t divide_among(std::span<View* const> views, uint64_t room);
 
+  const uint64_t memory_;
   std::list<View> views_;  // The latest first.
   uint64_t holes_ = 0;     // The bytes that sorting has left in the heap.
   bool has_freed_ = false;

@@ -85,7 +85,7 @@ class SceneMemory {
   PageCache pages_;
   const std::shared_ptr<RegionPool> regions_;
   std::map<std::string, Entry> scenes_;
-  KeptViews views_;
+  KeptViews views_{budget_.scene};
   Demand demand_;
   uint64_t divisions_ = 0;
 };
