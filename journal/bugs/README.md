@@ -11,6 +11,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Fixed: lost data
 
 - [A job was acknowledged with its shot in one failure domain, if the other was lost during the submit](domain-lost-during-a-submit.md)
+- [For 10 s after a store's folder was unmounted, objects went to the bare mount point](bare-mount-point-takes-objects.md)
 - [A worker that had yet to hear a leader ignored its notice](notice-before-a-leader.md)
 - [Workers with notice left at once if the last one was restarting](notice-during-a-restart.md)
 - [Images expired because workers were late to start](absent-workers-expire-images.md): `coordinator/absent-workers-expire-images`

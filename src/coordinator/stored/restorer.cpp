@@ -29,11 +29,19 @@ void Restorer::fetch() {
              }));
 }
 
+std::string Restorer::latest_claim(const std::vector<ObjectStore::Entry>& entries) {
+  for (const ObjectStore::Entry& entry : entries) {
+    const std::string name = entry.key.substr(entry.key.rfind('/') + 1);
+    if (name.find_first_not_of("0123456789abcdef") == 8 && name[8] == '.') return entry.key;
+  }
+  return {};
+}
+
 void Restorer::claim() {
   const StoreKeys keys(farm_.id());
   store_.list(keys.claims(), "", or_retry([this, keys](const ObjectStore::Answer& earlier) {
                 const std::string key = keys.claim_after(
-                    earlier.entries.empty() ? "" : earlier.entries.front().key,
+                    latest_claim(earlier.entries),
                     StoreKeys::backup_at(old_.at(kKey)).value_or(StoreKeys::Backup{}).name);
                 store_.put(key, std::make_shared<const Bytes>(),
                            or_retry([this, key](const auto&) { replace_records(key); }));

@@ -18,6 +18,10 @@ class Restorer {
   Restorer(const CoordinatorOptions& options, Runtime& runtime, Election& election,
            StoreLink& store, Election::Entries entries);
 
+  // Of a listing of claims, in which a file browser may have left files of its own. It may be
+  // empty.
+  static std::string latest_claim(const std::vector<ObjectStore::Entry>& entries);
+
  private:
   void fetch();
   void claim();

@@ -52,9 +52,8 @@ void StoreKeeper::probe() {
 
 void StoreKeeper::check_claims() {
   const auto hear = [this](const ObjectStore::Answer& claims) {
-    if (claims.ok())
-      is_superseded_ =
-          !claims.entries.empty() && claims.entries.front().key != context_.store.claim;
+    const std::string latest = Restorer::latest_claim(claims.entries);
+    if (claims.ok()) is_superseded_ = !latest.empty() && latest != context_.store.claim;
   };
   context_.store.link().list(context_.store.keys().claims(), "", lifetime_.guard(hear));
 }

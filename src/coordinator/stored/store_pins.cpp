@@ -25,7 +25,11 @@ void StorePins::fetch(std::set<std::string> keys, const Done& done) {
   if (keys.empty()) return done(true);
   const std::string key = keys.extract(keys.begin()).value();
   const auto go_on = [=, this](const Result<std::shared_ptr<std::vector<BlobId>>>& all) {
-    if (!all.value) return done(false);
+    if (!all.value) {
+      context_.runtime.warn(
+          "nothing is deleted from the store while it has {}, which is not a sound pin", key);
+      return done(false);
+    }
     ids_ = *all.value;
     keys_.insert(key);
     fetch(keys, done);

@@ -1,6 +1,7 @@
 #include "protocol/stored/store_link.h"
 
 #include "base/utf8.h"
+#include "protocol/stored/mounted_store.h"
 
 namespace ferry {
 namespace {
@@ -17,7 +18,11 @@ void StoreLink::open(const std::string& location) {
   if (location.empty() || !open_) return;
   std::unique_ptr<ObjectStore>& store = stores_[location];
   try {
-    if (!store) store = open_(location);
+    if (!store) {
+      store = open_(location);
+      if (store && location.starts_with('/'))
+        store = std::make_unique<MountedStore>(std::move(store));
+    }
   } catch (const Error& error) {
     why_closed_ = error.what();
   }
@@ -75,9 +80,7 @@ void StoreLink::submit(const std::string& key, Call call) {
   marker_asked_for_ = runtime_.now();
   const auto go_on = [this, marker](Answer answer) {
     if (answer.ok()) marker_seen_ = runtime_.now();
-    if (answer.status == Status::kMissing)
-      answer = {Status::kRefused,
-                fmt::format("it lacks {}, so it is not mounted, or is not the farm's", marker)};
+    if (answer.status == Status::kMissing) answer = MountedStore::lacks(marker);
     for (Call& waiting : std::exchange(awaiting_the_marker_, {})) {
       if (answer.ok()) {
         start(std::move(waiting));

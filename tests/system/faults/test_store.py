@@ -2,6 +2,7 @@
 
 import json
 import os
+import shutil
 import unittest.mock
 
 import numpy
@@ -104,3 +105,40 @@ class InAFolder(StoreTest):
         self.add_workers(2)
         for job in (old, new, self.detach("harbor", *DRAFT)):
             self.assert_delivers(job, reference)
+
+
+class Unmounted(StoreTest):
+    processors = 2
+
+    def test_nothing_is_acknowledged_that_went_to_the_bare_mount_point(self):
+        store, scene = self.folder / "share", self.make_harbor()
+        self.start_farm(2, store=store)
+        self.ferry("push", scene, "--name", "harbor")
+        away = store.rename(self.folder / "away")
+        store.mkdir()
+        self.ferry("submit", "harbor", *DRAFT, "-o", "meanwhile.exr")
+        job = self.job_numbers()[-1]
+        self.assertEqual(self.status(job)["state"], "running", list(store.rglob("*.*")))
+        shutil.rmtree(store)
+        away.rename(store)
+        self.ferry("wait", job)
+        self.farm.destroy(*self.farm.processes("worker"))
+        self.assert_delivers(job, self.reference(scene, *DRAFT))
+
+
+class StrayFiles(StoreTest):
+    processors = 1
+
+    def test_only_a_claim_says_that_the_farm_has_been_restored_elsewhere(self):
+        store = self.folder / "share"
+        self.start_farm(1, store=store)
+        probe = wait_until(lambda: next(store.glob("*/probe"), None), "a probe")
+        claims = probe.with_name("claims")
+        claims.mkdir()
+        (claims / "Thumbs.db").touch()
+        for _ in range(2):
+            probe.unlink()
+            wait_until(probe.exists, "another probe")
+        self.assertFalse(self.trouble())
+        (claims / "ffffffff.nightly").touch()
+        self.assertIn("restored on other machines", wait_until(self.trouble, "the claim to be seen"))
