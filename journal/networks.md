@@ -35,13 +35,18 @@ Maths on images that are laid alike is still baked: it is one lookup where a pro
 | Triplanar | 3.0 | 3.1 |
 | Hex tiling | 3.0 | 3.2 |
 
-The speed guards, whose scenes have no network, all held.
+Baking maths into an image of 2,048 x 2,048 took 0.5 to 1.5 CPU seconds before. The interpreter took 1.0 to 2.6 for one texel at a time, and takes 0.9 to 1.1 for eight. A `range` or a `colorcorrect` that
+only scales is no longer seen to be linear, so its image is now computed where it was shared.
 
 **Checked** against MaterialX's own GLSL, run by Mesa's software driver, in 1,240 cases. That found one fault: the compiler took a power of one for its base, though a negative base gives zero,
 which doubled `range` and all that uses it. Hex tiling and `unifiednoise` are held only to 0.03, since their own hashes magnify a rounding by thousands.
+
+Ten of Blender 4.5's node trees were exported and set beside Cycles: checkers, a hue, object coordinates, a computed alpha, and four mixes of unlike shaders. In nine, each channel's mean was within 0.011. The tenth is a
+Noise Texture, which Blender exports as another noise.
 
 **Wrong guesses.**
 
 - A primvar that is constant over a face does not arrive exactly: the weighted sum of three equal corners may be a rounding off, and `floor` then gives the face before. Where its gradient is zero, a corner is read.
 - A prototype's space is not always the one that its source gave. A far mesh in it is rounded about an anchor, so its material's object space moves with it (`MaterialTable::about`).
 - A program first counted toward `--region-size`. One that was larger than that cut its mesh into regions of one triangle, each with the whole program.
+- A computed displacement first gave every prim 260,000 triangles. Its heights are now sampled at 256 places, and the count is halved for as long as the chords stay close to them.
