@@ -367,6 +367,28 @@ At 5c613bb1 [they wait for it](bugs/notice-during-a-restart.md), and nothing is 
 Two parts of the checker were weaker than they seemed. `reclaim` relied on a job's staying paused, but an artist who pushed the scene again would have hidden the loss, so it now looks at the disks.
 And packed regions had shrunk the grove by 40%.
 
+## A store and backups
+
+P99 to P112 were drawn from the documents, and six rules judge them. Doctored records show that each can fail. All trials had `relights`, on a machine with three times as much work as cores.
+
+| Commit | Seed | Store | Besides | Faults | Jobs | Images | Broken |
+|---|---|---|---|---|---|---|---|
+| 8253a86d | 3101 | None | The menagerie | 8 | 444 | 1,577 | |
+| 8253a86d | 3102 | Folder | The production | 13 | 399 | 1,734 | `acknowledged_is_stored` |
+| 8253a86d | 3103 | S3 | | 12 | 280 | 1,537 | |
+| ddf368fc | 3104 | Folder | The production, names | 13 | 368 | 1,624 | The same, `saved_data_stays`, `losses_are_true`, `no_worker_is_needed` |
+| ddf368fc | 3105 | S3 | The menagerie, drains, gateways, other clients | 16 | 301 | 2,986 | |
+| ddf368fc | 3106 | Folder, never unmounted | The production | 14 | 258 | 1,452 | |
+| ddf368fc | 3107 | None | The production, the menagerie | 23 | 447 | 1,577 | |
+| d6be25f8 | 3104 | Folder | As above | 17 | 538 | 3,361 | |
+| d6be25f8 | 3108 | Folder, often unmounted | | 10 | 260 | 1,231 | |
+
+Both failures came of [one bug](bugs/bare-mount-point-takes-objects.md), which d6be25f8 no longer has. For 10 s after an unmount, pushes and images went to the bare mount point, and were acknowledged.
+The system test had restarted the coordinators after its unmount, and so never met those seconds.
+
+The checker itself was wrong twice. It took every image from `wait` to mean `done`, though store.md lets one come earlier with a note. Only an image with that note is now excused.
+And in the first trial of seed 3104 it restarted a killed leader while the hung mirror still held a thread of it, and so its ports, which broke `nodes_recover`. That restart now waits for the store's fault to end.
+
 ## Planted bugs
 
 One trial each at 9270383, seed 1, 90 s, with the patches of `tests/planted`.

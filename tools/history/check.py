@@ -64,7 +64,7 @@ def coverage(history):
         counts["verifications"] += succeeded and call["verb"] == "verify"
         counts["live pictures"] += call["verb"] == "live"
         counts["frames of sequences"] += call["verb"] == "frame"
-        counts["images after a restore"] += call["verb"] == "restored"
+        counts["answers after a restore"] += call["verb"] == "restored"
         counts["readers"] += succeeded and "team" in call
         counts["commands in Python"] += "by_python" in call
         counts["statuses with lost tiles"] += bool(status.get("lost_tiles"))
