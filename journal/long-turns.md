@@ -13,6 +13,8 @@ about half, and the ends of turns 18%. Each turn also finds and opens its region
 | Every heartbeat sorted all visited regions for the hottest. Now a turn counts only those with a 512th of its visits | 0.7% |
 | The clamp sorted its lights by sample. Now it hashes them | 0.4% |
 
+With `--replicas off`, on 4 workers, a hop in the hall costs 1.6 to 1.9 µs, against 1.7 to 2.3 at 102263c7. The aim was 1.
+
 ## The tail of a relight
 
 The load simulator's model now charges a path 30 to 60% of its time on the worker that traced it before. `--workers 48 --width 1280 --height 720 --no-textures waterfront relit relit`, with two seeds:

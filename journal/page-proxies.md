@@ -49,3 +49,7 @@ The first cold frame followed the generating, and the second a restart of every 
 | **1,600 urgent batches a second alone** | 11.5 | 2.4 | 2.4 | 398 |
 
 **Wrong guess: that a message is dear.** Twice as many cost nothing that could be seen. Drafts on the idle farm gained nothing, since their links were quiet already.
+
+## The busiest peer
+
+When 400 workers want the same 32 pages, the busiest proxy sends 114, where referrals were held to 64: a proxy sends each of its pages to a whole row. With 256 pages it is within twice the mean again.

@@ -32,6 +32,17 @@ a faster shader than above, `waterfront` gave 0.92 to 0.95 for a new view, 1.96 
 
 **The floor.** With every light moved, casting shadow rays is 45% of a worker's time, sampling lights and BSDFs about 15%, and reading the trails 8%.
 
+## On a farm
+
+Four workers of 3.5 GB, with 1.3 million paths of `waterfront` each, ran beside four of 102263c7. This was before shadows were kept in steps, and has other changes to the kernel too.
+
+| µs a path, three frames each | 102263c7 | Trails and [long turns](long-turns.md) |
+|---|---|---|
+| A new seed | 6.84, 6.61, 6.08 | 6.60, 6.53, 6.30 |
+| New lights | 4.63, 4.33, 3.99 | 3.14, 3.15, 3.31 |
+
+Three artists at once on four workers of 384 MB gained nothing: trails reused 33 to 55% of the rays and hits alone 34 to 62%, in the same CPU time. All 18 frames of such a run, with a worker killed, were exact.
+
 ## Wrong guesses
 
 - That `std::ranges::copy` of bytes is `memcpy`. From `const uint8_t` GCC 12 made it a loop of single bytes, which was 1.8% of a new view.

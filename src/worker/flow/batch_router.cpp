@@ -190,6 +190,9 @@ void BatchRouter::on_live_workers_change() {
       first_hops_.push_back(next_on_grid(cluster_, options_.grid_columns, to));
     }
   }
+  neighbours_ = std::ranges::count_if(cluster_.live_workers, [&](const auto& peer) {
+    return peer.first != cluster_.number && first_hops_[peer.first].front() == peer.first;
+  });
   if (owes_a_stranger_) report_loss();
   owes_a_stranger_ = false;
 }
@@ -301,7 +304,8 @@ Instant BatchRouter::due(const Link& link) const {
   const Duration own = link.is_urgent ? spacing() : spacing(idle_share_, is_in_a_hurry_);
   const Instant usual = link.last_sent + std::max(own, link.asked);
   if (!link.is_urgent) return usual;
-  const FlushPolicy policy{.links = links_.size(), .round_trip = round_trip_};
+  // The receiver may be hearing from all its neighbours, however few links this worker uses.
+  const FlushPolicy policy{.links = max(links_.size(), neighbours_), .round_trip = round_trip_};
   return std::min(usual, link.last_urgent + policy.urgent_spacing());
 }
 

@@ -116,6 +116,7 @@ class BatchRouter {
   std::vector<Parcel> parcels_;                // Indexed by destination.
   std::map<WorkerNumber, Link> links_;         // Only the links in recent use.
   std::map<WorkerNumber, Instant> shortcuts_;  // When each link off the grid was last used.
+  size_t neighbours_ = 0;                      // The workers that it reaches with no relay.
   size_t bytes_ = 0;
   Duration round_trip_{};
   CoalescingTimer loss_report_;

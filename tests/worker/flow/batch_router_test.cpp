@@ -64,11 +64,9 @@ class LiveWorkers {
     }
   }
 
-  // The rays are not of the first pass.
   void send(WorkerNumber from, WorkerNumber to, size_t bytes) {
     if (from != to)
-      nodes[from].router.add(to,
-                             {{.age = kAgesInAPass, .home = from}, RunKind::kRays, Bytes(bytes)});
+      nodes[from].router.add(to, {{.age = age, .home = from}, RunKind::kRays, Bytes(bytes)});
   }
   void call(WorkerNumber from, WorkerNumber to) {
     nodes[from].endpoint.call_in_batch(
@@ -134,13 +132,15 @@ class LiveWorkers {
   Network network_;
 
  public:
+  uint16_t age = kAgesInAPass;  // Of the rays that `send` makes. Zero is the first pass.
   std::deque<Node> nodes;
   std::vector<std::string> errors;  // Of the calls that have ended, and empty for an answer.
 };
 
-TEST(BatchRouter, DeliversEveryRunOnceOverFewLinksWhateverTheShapeOfTheGrid) {
+void expect_delivery_over_few_links(uint16_t age) {
   for (const WorkerNumber size : std::initializer_list<WorkerNumber>{2, 3, 7, 25, 26, 95}) {
     LiveWorkers live_workers(size, kGrid);
+    live_workers.age = age;
     for (WorkerNumber from = 0; from < size; ++from) {
       for (WorkerNumber to = 0; to < size; ++to) live_workers.send(from, to, 50 + from);
     }
@@ -151,6 +151,11 @@ TEST(BatchRouter, DeliversEveryRunOnceOverFewLinksWhateverTheShapeOfTheGrid) {
       EXPECT_LE(node.router.messages_sent(), 5 * std::sqrt(size));
     }
   }
+}
+
+TEST(BatchRouter, DeliversEveryRunOnceOverFewLinksWhateverTheShapeOfTheGrid) {
+  expect_delivery_over_few_links(0);
+  expect_delivery_over_few_links(kAgesInAPass);
 }
 
 TEST(BatchRouter, ParcelsGoRoundACongestedRelay) {
@@ -219,20 +224,26 @@ TEST(BatchRouter, AWholeFirstPassIsStillBatched) {
   EXPECT_LE(live_workers.nodes[0].router.messages_sent(), 2000);
 }
 
-TEST(BatchRouter, IdleSendersDoNotSwampABusyReceiver) {
+void expect_no_swamping(uint16_t age, size_t most_a_second) {
   for (const bool is_grid : {kMesh, kGrid}) {
     LiveWorkers live_workers(64, is_grid);
+    live_workers.age = age;
     LiveWorkers::Node& busy = live_workers.nodes[0];
     busy.router.set_activity(false, true);
     live_workers.talk_with_the_first(500ms);
     busy.messages = 0;
     const uint64_t sent = busy.router.messages_sent();
     live_workers.talk_with_the_first(1s);
-    EXPECT_LE(busy.messages, 500);
-    EXPECT_LE(busy.router.messages_sent() - sent, 500);
+    EXPECT_LE(busy.messages, most_a_second);
+    EXPECT_LE(busy.router.messages_sent() - sent, most_a_second);
     EXPECT_GE(busy.messages, 200);
   }
 }
+
+TEST(BatchRouter, IdleSendersDoNotSwampABusyReceiver) { expect_no_swamping(kAgesInAPass, 500); }
+
+// A first pass has four times the rate of a hurry.
+TEST(BatchRouter, NorDoTheirFirstPasses) { expect_no_swamping(0, 2000); }
 
 TEST(BatchRouter, HurriesAgainOnceTheReceiverIsIdleEvenIfItHasNothingToSend) {
   LiveWorkers live_workers(64, kMesh);

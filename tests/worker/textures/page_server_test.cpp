@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <numeric>
+
+#include "worker/textures/page_proxies.h"
 #include "worker/worker_parts.h"
 
 namespace ferry::testing {
@@ -96,6 +99,29 @@ TEST_F(PageProxies, ABusyServerSendsAPageOnceHoweverManyWorkersWantIt) {
 TEST_F(PageProxies, AllGetAPageThatItsOwnerFailedToGet) {
   demands_to_fail_ = 3;
   EXPECT_EQ(count_supplied(), kWorkers - 1);
+}
+
+// Each of 400 workers wants every page, and so gets it once from its proxy. Returns the most pages
+// that any of them sends.
+uint32_t most_sent_by_a_peer(uint32_t pages) {
+  constexpr WorkerNumber kWorkers = 400;
+  ClusterView cluster;
+  for (WorkerNumber peer = 0; peer < kWorkers; ++peer) cluster.live_workers[peer] = {};
+  std::vector<uint32_t> sent(kWorkers);
+  for (cluster.number = 0; cluster.number < kWorkers; ++cluster.number) {
+    for (uint32_t offset = 0; offset < pages; ++offset) {
+      const WorkerNumber proxy = proxy_for({{1, 2}, offset, kMaxPageBytes}, cluster, 20);
+      if (proxy != kNoWorker) ++sent[proxy];
+    }
+  }
+  EXPECT_EQ(std::accumulate(sent.begin(), sent.end(), 0U), (kWorkers - 1) * pages);
+  return std::ranges::max(sent);
+}
+
+// A proxy sends a page to its whole row, so a few pages are spread less evenly than many.
+TEST(PageServer, AHotHolderSpreadsItsLoadOverManyPeers) {
+  EXPECT_LE(most_sent_by_a_peer(32), 4 * 32);
+  EXPECT_LE(most_sent_by_a_peer(256), 2 * 256);
 }
 
 TEST(PageServer, AProxyWaitsForOnlyAsManyPagesAsItHasRoomFor) {
