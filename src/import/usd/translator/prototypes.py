@@ -172,6 +172,9 @@ class SceneWriter:
             if spheres.segments < SEGMENTS:
                 text = "so many points differ in uv, or in size under a displacement, that their spheres are coarser"
                 self._context.unsupported(prim, "geometry", text)
+            if look.reads_object_space and prim.IsA(UsdGeom.Points):
+                text = "its points cannot be instances, so a network finds them all in the one object space of the prim"
+                self._context.unsupported(prim, "shading-networks", text)
             yield Surface(prim, scope, [look])
         for alike in variations or ():
             yield self._copies_of_sphere(prim, scope, look, alike)
@@ -187,7 +190,7 @@ class SceneWriter:
         """Points that differ only in primvars are instances of one sphere, with a table. It is None for any others."""
         names = {name for slot in look.slots.direct + look.slots.tabled if not isinstance(slot, str) for name, _ in slot}
         columns = {name: self._primvars.find(prim, name, scope).flattened().values for name in names}
-        if look.is_displaced or look.has_cut_out or not fit_a_table(columns) or any(len(rows) != len(spheres.centres) for rows in columns.values()):
+        if look.is_displaced or look.cuts_by_primvars or not fit_a_table(columns) or any(len(rows) != len(spheres.centres) for rows in columns.values()):
             return None
         copies = []
         for members, primvars in write_tables(self._context, prim, numpy.arange(len(spheres.centres)), columns):
