@@ -69,3 +69,12 @@ Ferry's variance for each sample was 2.9 times Cycles' there. A sample is what t
 The choice of a light takes its bits after the 24th from the number that is now the time. That ties them only for an emitter whose chance is near 2⁻²⁴.
 
 A given noise took 2.5 times Cycles' time, and now takes 0.78, 0.81 and 0.82 of it, at 256 samples on a busy machine. These changes alone gave 0.97, 0.98 and 1.11; the rest is from other work on the kernel.
+
+**Coverage is no noisier for it.** A streak's test then failed at 64 samples, by 0.039 against its 0.03, and was given 128. To see why, a card of 8 pixels was blurred with 20 seeds. These are the RMS errors of its alpha, each good to 0.7%.
+
+| | There and back, 16 samples | 64 | 128 | Sliding, 16 | 64 | 128 |
+|---|---|---|---|---|---|---|
+| Time stratified by itself | 0.0442 | 0.0154 | 0.0105 | 0.0342 | 0.0122 | 0.0082 |
+| With the choice of a light | 0.0439 | 0.0155 | 0.0105 | 0.0343 | 0.0121 | 0.0083 |
+
+The test had been lucky. At 64 samples, a third of all pairs of rows miss 0.03 somewhere, in either build. At 128, up to one in a hundred does, so another change of the numbers may yet trip it.
