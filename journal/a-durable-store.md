@@ -56,7 +56,17 @@ A worker can withdraw its offer to delete a blob. A store cannot: a deletion tha
 
 `tools/check_store.py` replaces the oldest of eight workers every 3 s. A frame of 7 s at first went from 8% to 11% in 33 s of that. Patches were dealt in the order of the workers' numbers, so each
 replacement gave every patch to another worker. Repairs of whole textures also took longer than 3 s, so regions were lost again and again. A newcomer now takes the vacant patch. That and pages on demand were measured
-only together: frames of 4 s took 20 and 24 s, on a machine with a load of 80.
+only together: frames of 4 s took 20 and 24 s, on a machine with a load of 80. Ten minutes of it at a higher load [failed](bugs/churn-outruns-repairs.md).
+
+## The cost to a warm frame
+
+Two farms of four workers, one with a real S3 server, rendered a 100 MB harbor by turns, at a load of about 100. No cost shows, but the noise is well above the 2% that is allowed.
+
+| | No store | With one |
+|---|---|---|
+| 160 x 90 at 1 sample, median of 21 | 0.272 s | 0.239 s |
+| 320 x 180 at 64 samples, median and range of 7 | 5.14 s (4.66 to 5.73) | 4.98 s (4.52 to 5.63) |
+| The same 28 frames in the simulator, in all | 1,187 s | 1,134 s |
 
 ## Wrong guesses
 

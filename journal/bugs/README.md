@@ -7,6 +7,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
+- [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 
 ## Fixed: lost data
 

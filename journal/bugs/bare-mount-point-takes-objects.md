@@ -2,7 +2,7 @@
 
 **Status:** fixed. **Kind:** data loss. **Reproductions:** its test.
 
-**How it showed.** A job that ended just after the unmounting was `done` and `stored`. Once the share was mounted again and the workers were destroyed, its image was gone.
+**How it showed.** A job that ended just after the unmounting was `done` and `stored`. Once the share was mounted again and the workers were destroyed, its image was gone. In another trial, four pushes exited 0 and their scenes lacked blobs for good.
 
 **Found by.** The helper who checked the store's promises.
 

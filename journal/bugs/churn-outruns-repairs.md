@@ -1,0 +1,11 @@
+# On starved workers, a frame can take minutes while one of eight is replaced every 3 s
+
+**Status:** open. **Kind:** slowness. **Reproductions:** `tools/check_store.py --spp 24`, on a machine with a load of 100 to 150, where a worker gets about a quarter of a core.
+
+**How it showed.** The ten-minute trial failed. A frame of 5 to 7 s took 344 s, and the tool waits for 300. One other took 119 s, and the rest 12 to 16 s. No image was wrong.
+
+**Cause.** Not proven. The logs show regions being lost again before their repairs end. A job stops while any of its regions is fetched, and each stop discards the paths in flight.
+
+**Tried.** Fetching eight small blobs at once, and not two. That trial passed, with every image exact, but its six frames took 32 to 285 s. That is no evidence of a gain, so the change was dropped.
+
+**Next.** Run the trial on a quiet machine. Let the rays for a lost region wait while the job goes on.
