@@ -31,6 +31,16 @@ void check(const Frame& frame, const PathRay& path) {
   check(frame, path.retrace.label);
 }
 
+// A path through fur, skin or smoke may make a thousand hops among a few regions, and an idle farm
+// waits for each. So in a turn of few rays, the hop of such a path counts as this many more visits.
+uint32_t straggler_rent(std::span<const Bundle> bundles) {
+  constexpr size_t kFewRays = 64;
+  constexpr size_t kVisitsForATurn = 1024;
+  size_t rays = 1;
+  for (const Bundle& bundle : bundles) rays += bundle.ray_count();
+  return rays <= kFewRays ? static_cast<uint32_t>(kVisitsForATurn / rays) : 0;
+}
+
 }  // namespace
 
 struct BundleTracer::Sink {
@@ -95,6 +105,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   const ScopedActivity doing(Activity::kForwarding);
   routes_ = &routes;
   held_ = held;
+  straggler_rent_ = straggler_rent(bundles);
   const uint64_t evictions = regions_.evictions();
   try {
     caster_.set_top(scene_->regions.top());
@@ -408,6 +419,9 @@ void BundleTracer::forward(Attempt attempt, WorkerNumber to, const Record& recor
   const RayRecord::Instances instances{carried.instance_of(cast.hit, map_),
                                        carried.errands_of(cast.cursor)};
   if constexpr (std::is_same_v<Record, PathRay>) {
+    const Site wanted = cast.cursor.site != kNoSite ? cast.cursor.site : cast.hit.site;
+    if (straggler_rent_ > 0 && record.minor_vertices() > 0 && wanted < map_.region_count())
+      retries_.count(wanted, straggler_rent_);
     outbox_.forward(attempt, to, record, cast.hit, cast.cursor, instances);
   } else {
     outbox_.forward(attempt, to, record, cast.cursor, instances);

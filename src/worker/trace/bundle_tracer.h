@@ -98,6 +98,7 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   const WorkerNumber self_;
   RegionCache::Reader regions_;
   VisitCounter visits_;
+  uint32_t straggler_rent_ = 0;
   VisitCounter retries_;
   RayCaster caster_;
   Shader shader_;
