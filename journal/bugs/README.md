@@ -11,6 +11,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Fixed: lost data
 
 - [A job was acknowledged with its shot in one failure domain, if the other was lost during the submit](domain-lost-during-a-submit.md)
+- [For 10 s after a store's folder was unmounted, objects went to the bare mount point](bare-mount-point-takes-objects.md)
 - [A worker that had yet to hear a leader ignored its notice](notice-before-a-leader.md)
 - [Workers with notice left at once if the last one was restarting](notice-during-a-restart.md)
 - [Images expired because workers were late to start](absent-workers-expire-images.md): `coordinator/absent-workers-expire-images`
@@ -52,6 +53,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [Nested instances in a map's coordinates were misplaced, and vanished if they turned](far-nest-is-misplaced.md)
 - [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
 - [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
 - [Skin that is far from the origin lets too much light through](far-skin-is-too-clear.md)
@@ -265,6 +267,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: hangs
 
+- [A large network took minutes to read](large-networks-read-slowly.md)
+- [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
 - [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
@@ -331,6 +335,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)
 - [The pages said nothing when something was amiss](pages-say-nothing.md)
 - [A USD material that absorbs could not be named by its path](absorbing-glass-cannot-be-named.md)
 - [Bad input that only a worker found gave exit 1](bad-input-exits-1-on-a-farm.md)
