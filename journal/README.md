@@ -27,6 +27,8 @@ the commits that it cites.
 | [long-itineraries](long-itineraries.md) † | How does a ray find its place after a hop? | Its cursor says how far it has got, and the receiver skips the map before that. | A farm 1.6 times as fast on overlapping instances |
 | [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
+| [costly-paths](costly-paths.md) | Why did fur and smoke leave 400 workers idle? | Homes hoarded paths, and the last ones hopped a thousand times. | A working frame of `regatta` takes 16 s, down from 26 |
+| [gathered-states](gathered-states.md) | Need every tile state have a file of its own? | Those that nobody waits for are gathered. | 30% less CPU time in the film |
 | [page-proxies](page-proxies.md) | How do 400 workers get the pages of one texture? | Through caches on the relay grid, chosen by a hash. | A cold preview takes 10 s, down from 26 |
 | [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
 | [kept-hits](kept-hits.md) | What is kept between relights? | Each cast's answer, under a hash of its ray. | 1.2 to 1.6 times as fast with every light moved, for 4 to 7% of a new view |
@@ -43,7 +45,7 @@ the commits that it cites.
 | [new-views](new-views.md) | Why was a new view slow on 400 workers? | Rays queued at hot servers before any replica came. They now return home, and replicas use all free memory. | `aerial` in 18.8 s, down from 28.2 |
 | [balance](balance.md) † | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
 | [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |
-| [eager-replicas](eager-replicas.md) | How does a worker come to hold its whole view? | A region enters each machine once, and is bought four times as soon. | A modelled `market` makes 0.25 hops a path, down from 1.8 |
+| [eager-replicas](eager-replicas.md) | How does a worker come to hold its whole view? | A region enters each machine once, and is bought sooner. | A modelled `market` makes 0.25 hops a path, down from 1.8 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
 | [tunings](tunings.md) | Which figures steer batching, stealing, replicas and the order of jobs? | They are constants in the source, and this entry has them side by side. | - |
 

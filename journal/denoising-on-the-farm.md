@@ -1,7 +1,7 @@
 # Denoising on the farm
 
 **Decision.** When a job is done, its client deals blocks of the image to the workers, which denoise them with 80 pixels of overlap, each in a process of its own.
-**Date:** 2027-01-08. **Status:** in use. It has run on one machine only.
+**Date:** 2027-01-08. **Status:** in use.
 
 **The problem.** At 4K, 64 denoised samples beat 256 plain ones, but the three filters take 11 µs a pixel on an Intel Emerald Rapids core, and more on a busy one. That is 90 core-seconds or more on one client.
 
@@ -36,3 +36,20 @@ A process for each block costs its start. In the worker's own process the librar
 
 At `wide`, 336 blocks of 320 x 320 pixels with their overlap run at once, for 1 s at the speed above. Sixteen samples take about 3 s, and some 370 MB of tiles must then reach the client, which is 0.3 s at
 10 Gbit/s. So the floor is about 4.3 s, and 5.3 s on cores that denoise half as fast. These are estimates. A farm with fewer than three times the client's cores is slower than the client alone.
+
+## On real machines
+
+On [400 workers](wide-runs.md) denoising took 6 s, against the 1.3 s above. A block took 2.3 to 3.7 s on a machine whose eight cores all denoised, nearly all of it in the library's convolutions. Sixteen lanes then fetched
+the 330 MB in 3.4 s, since a block waits for many round trips of a busy machine. Forty-eight took 2 s.
+
+The library has networks of three sizes. These are the errors of 16 denoised samples against 256 plain ones, as the mean square of the displayed value, in crops of 256 x 144. The time is that of a block on one busy machine.
+
+| The colour's network, and the guides' | `waterfront` | `street` | `market` | Kitchen | Seconds |
+|---|---|---|---|---|---|
+| Large, large | 45.2 | 140 | 30.6 | 178 | 1.4 to 1.9 |
+| **Large, middle** | 45.5 | 140 | 30.7 | 178 | 0.9 to 1.1 |
+| Middle, middle | 47.8 | 146 | 33.2 | 178 | 0.7 |
+| Small, small | 51.4 | 144 | 36.0 | 179 | 0.65 |
+
+The middle one for the colour would save a further 0.6 s of a frame, for up to 8% more error, and was not taken. To fetch the plain layers during the frame, and only `denoised` after it, might save a second, but the client would then
+compress every tile again. That was not built.

@@ -1,6 +1,6 @@
 # Replicas that enter a machine once, and are bought sooner
 
-**Decision.** Referral trees follow failure domains. A visit pays for 1,024 bytes of a copy, up from 256. A worker fetches up to 16 regions at once, four from one
+**Decision.** Referral trees follow failure domains. A visit pays for 384 bytes of a copy; the model chose 1,024, and [real machines](#on-real-machines) did not agree. A worker fetches up to 16 regions at once, four from one
 server, but two during a first pass. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem
@@ -64,3 +64,28 @@ wall time over one process's tracing time. That was taken only once, and the fir
 | The hall; each worker has half the geometry's size to spare (`--each`) | 1.53, 1.39, 1.28 | 1.29, 0.98, 0.94 | 0.16 |
 | The forest, likewise | 1.67, 1.56, 1.39 | 1.21, 1.16 | 0.26 |
 | The hall; all together have that much | 2.45, 2.30 | 1.99, 2.00 | 2.0 |
+
+## On real machines
+
+**The model's copy was three times too cheap.** On [400 workers](wide-runs.md) a megabyte took about 18 ms of the farm's cores, counting both ends and the tunnel, and the farm copied 10 GB a second at most. While `market` copied, 8% of all cycles went
+to clearing fresh huge pages, 6% to the tunnel, 6% to TLS, 5% to `memcpy` and 2% to checking the regions. A hop takes 2 to 3 µs. So a visit now pays for 384 bytes. Each figure is one run.
+
+| Seconds; GB of replicas; hops a path | Cold `waterfront` | The next | `market`, 32 samples |
+|---|---|---|---|
+| 1,024 bytes, and patches in the order of the workers' numbers | 27.8; 60; 0.25 | 22.1; 14; 0.18 | 53.9; 248; 1.3 |
+| **384 bytes, and one machine's workers have adjoining patches** | 26.0; 41; 0.33 | 20.5; 6; 0.24 | 50.5; 161; 2.1 |
+
+Those two were not measured apart. Nothing else helped, on other machines and at 16 samples. None of these was committed.
+
+| Seconds; first preview; GB of replicas | Cold `waterfront` | `market` after it |
+|---|---|---|
+| As above, just after the generating | 12.5; 9.1; 28 | 34.6; 14.1; 155 |
+| No restraint during the first pass | 11.9; 8.7; 29 | 35.7; 15.1; 170 |
+| A deferred ray is retried once for each that gets through, and not four times | 11.6; 7.8; 24 | 42.6; 14.4; 77 |
+| 128 bytes | 11.4; 7.3; 27 | 36.1; 16.4; 180 |
+| Eight of malloc's arenas, which keep more | 11.7; 8.7; 27 | 35.0; 12.8; 183 |
+
+**In a congested frame the price hardly matters,** because retries count as visits, and they go on until the copy is there. The first frame of `market` is bound by that copying.
+
+Cold replicas used to be evicted down to half of their room, so `waterfront` copied 43 GB again after `market`. They now stay unless texture pages need the memory, and it copied 12. A worker with the
+memory also keeps up to 500 links open, and not 100, since each copy from a stranger cost a TLS handshake. The cryptography's share of a warm frame went from 1.7% to 1.2.

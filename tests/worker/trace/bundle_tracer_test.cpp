@@ -160,6 +160,22 @@ TEST(BundleTracer, ARayThatIsTriedAgainInVainCountsNoSecondVisit) {
     EXPECT_FALSE(second.retries.empty());
     EXPECT_GT(rays_of(second).ray_count(), deferred.ray_count() * 9 / 10);
   }
+
+  const auto rent_of = [&](size_t rays, uint8_t fibres) {
+    PathRay path = start_path(*job.frame, {{16, 16}, 0});
+    path.bounce = 1;
+    path.fibres = fibres;
+    TraceOutbox outbox(shot);
+    const auto attempt = outbox.enter({});
+    for (size_t ray = 0; ray < rays; ++ray) outbox.forward(attempt, 0, path, Hit{}, Cursor{});
+    const Bundle bundle = rays_of({.runs = outbox.take()});
+    const TraceOutput output = tracer.trace({&bundle, 1}, elsewhere, nullptr);
+    EXPECT_EQ(rays_of(output).ray_count(), rays) << output.error;
+    return output.retries.empty() ? 0 : output.retries.front().count;
+  };
+  EXPECT_GT(rent_of(1, 1), 100) << "a long path that is alone in its turn pays more";
+  EXPECT_EQ(rent_of(1, 0), 0);
+  EXPECT_EQ(rent_of(200, 1), 0);
 }
 
 }  // namespace
