@@ -67,7 +67,8 @@ uint64_t KeptViews::divide(uint64_t room) {
     left -= more;
     const uint64_t empty = view.table->bytes_when_empty();
     const uint64_t limit = max(view.share + more, empty) - empty;
-    has_freed_ |= limit < view.table->bytes();
+    const uint64_t held = view.table->bytes();
+    holes_ += held - min(held, limit);
     const uint64_t for_hits = view.most / 4 + view.framing.paths * kHitBytesPerPath;
     view.table->set_limit(limit, view.most - min(view.most, for_hits));
     holes_ += view.table->take_freed_bytes();

@@ -36,8 +36,8 @@ class KeptViews {
   // Fits the tables into `room`, and returns how much of it they may take before the next call.
   // Those in use get only a step more than they have, so call it several times a second.
   uint64_t divide(uint64_t room);
-  // Drops the views that have not been in use for kLifetime. Returns true if any memory has been
-  // freed since the last call, by this or by `divide`.
+  // Drops the views that have not been in use for kLifetime. Returns true if it has, or if `divide`
+  // has freed enough since the last time to be worth giving back to the system.
   bool expire(Instant now);
 
  private:
@@ -58,7 +58,7 @@ class KeptViews {
 
   const uint64_t memory_;
   std::list<View> views_;  // The latest first.
-  uint64_t holes_ = 0;     // The bytes that sorting has left in the heap.
+  uint64_t holes_ = 0;     // The bytes that sorting and dropping have left in the heap.
   bool has_freed_ = false;
 };
 

@@ -171,6 +171,15 @@ TEST_F(KeptViewsTest, AFineFrameThatDoesNotFitLeavesTheCoarseOneBeforeIt) {
   EXPECT_GT(render("ann", 1), 0.3);
 }
 
+TEST_F(KeptViewsTest, ALittleFreedMemoryIsNotWorthGivingBack) {
+  render("ann", 0);
+  const uint64_t used = views_.divide(kRoom);
+  views_.divide(used - used / 64);
+  EXPECT_FALSE(views_.expire({}));
+  views_.divide(used / 2);
+  EXPECT_TRUE(views_.expire({}));
+}
+
 TEST_F(KeptViewsTest, AViewThatNobodyRendersGivesItsRoomBack) {
   render("ann", 0);
   const Instant start{};
