@@ -36,7 +36,7 @@ The image is the same, bit for bit, whatever fails on the way.")
 set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION graphics)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
-set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
+set(CPACK_DEBIAN_PACKAGE_DEPENDS "adduser, libcurl4 (>= 7.87)")
 # Only three machines need it, and Debian starts an etcd wherever it is installed.
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, etcd-client, python3, python3-venv")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA conffiles postinst prerm postrm)

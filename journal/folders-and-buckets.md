@@ -27,3 +27,7 @@ The first two rows were read in the reference of ListObjectsV2 and in lists of S
 | Retries | A request that got no answer may still take effect | Each call is one attempt, and callers repeat only what is safe to repeat |
 
 Debian's libcurl 7.88 is given the query already sorted and escaped, and the body's hash as a header, so that signing depends on nothing that later versions add.
+
+## Wrong guess: that linking libcurl is free
+
+With the libraries that it needs, it added 4.5 MB to every process and 7 ms to every start, and `test_a_glb_ten_times_the_memory_bakes_within_it` no longer fitted its 40 MB. It is now loaded when an S3 store is opened.

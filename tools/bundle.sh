@@ -31,22 +31,30 @@ add_library() {
   add_license "$1"
 }
 
-add_program() {
-  local program=$1 name=${1##*/} library
-  cp "$build/launcher" "$draft/$name"
-  cp --dereference "$program" "$draft/programs/$name"
-  cp --dereference /lib64/ld-linux-x86-64.so.2 "$draft/loaders/$name"
-  add_license "$program"
-  for library in $(ldd "$program" | awk '$2 == "=>" { print $3 }'); do
+add_needs_of() {
+  local library
+  for library in $(ldd "$1" | awk '$2 == "=>" { print $3 }'); do
     add_library "$library"
     # TBB loads its allocator by itself, so ldd does not list it.
     if [[ $library == */libtbb.so.* ]]; then add_library "${library%/*}/libtbbmalloc.so.2"; fi
   done
 }
 
+add_program() {
+  local program=$1 name=${1##*/}
+  cp "$build/launcher" "$draft/$name"
+  cp --dereference "$program" "$draft/programs/$name"
+  cp --dereference /lib64/ld-linux-x86-64.so.2 "$draft/loaders/$name"
+  add_license "$program"
+  add_needs_of "$program"
+}
+
 add_program "$build/ferry"
 add_program "$build/ferry-vdb"
 add_program "$(command -v etcd)"
+curl=/usr/lib/x86_64-linux-gnu/libcurl.so.4  # ferry loads it for an S3 store.
+add_library "$curl"
+add_needs_of "$curl"
 # The denoiser, which ferry may load later, asks for these parts of the C library by name.
 for library in /usr/lib/x86_64-linux-gnu/{libdl.so.2,libpthread.so.0}; do add_library "$library"; done
 cp "$(dirname "$0")/../LICENSE" "$draft/licenses/ferry"

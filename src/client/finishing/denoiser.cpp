@@ -1,11 +1,11 @@
 #include "client/finishing/denoiser.h"
 
-#include <dlfcn.h>
 #include <tbb/task_arena.h>
 
 #include "base/error.h"
 #include "base/math/elementary.h"
 #include "base/system/installation.h"
+#include "base/system/shared_library.h"
 
 namespace ferry {
 namespace {
@@ -53,26 +53,8 @@ std::vector<Rgb> reframed(const std::vector<Rgb>& pixels, const PixelRect& from,
   return result;
 }
 
-// The library is never unloaded, since threads of TBB may outlive a call into it.
-void* load(const std::filesystem::path& path) {
-  void* library = dlopen(path.c_str(), RTLD_NOW | RTLD_LOCAL);
-  if (library == nullptr) throw Failure("the denoiser cannot be loaded: {}", dlerror());
-  return library;
-}
-
 template <typename Signature>
-class Function {
- public:
-  Function(void* library, const char* name)
-      : address_(reinterpret_cast<Signature*>(dlsym(library, name))) {
-    if (address_ == nullptr) throw Failure("the denoiser's library has no function {}", name);
-  }
-
-  auto operator()(auto... arguments) const { return address_(arguments...); }
-
- private:
-  Signature* address_;
-};
+using Function = SharedLibrary::Function<Signature>;
 
 }  // namespace
 
@@ -117,7 +99,7 @@ struct Denoiser::Library {
     check(device);
   }
 
-  void* code;
+  SharedLibrary code;
   Function<Handle(int)> new_device{code, "oidnNewDevice"};
   Function<void(Handle, const char*, int)> set_device_int{code, "oidnSetDeviceInt"};
   Function<void(Handle, const char*, bool)> set_device_bool{code, "oidnSetDeviceBool"};
@@ -136,7 +118,7 @@ struct Denoiser::Library {
 };
 
 Denoiser::Denoiser(const std::filesystem::path& library)
-    : library_(std::make_shared<Library>(Library{load(library)})) {}
+    : library_(std::make_shared<Library>(Library{{library.c_str(), "the denoiser"}})) {}
 
 bool Denoiser::is_installed() try {
   return !wheel_environment("denoiser").empty();

@@ -3,6 +3,7 @@
 #include <curl/curl.h>
 
 #include "base/error.h"
+#include "base/system/shared_library.h"
 #include "base/units.h"
 #include "net/crypto.h"
 
@@ -11,6 +12,36 @@ namespace {
 
 constexpr uint64_t kLongestError = 64 * kKilobyte;
 constexpr long kBufferBytes = 128 * kKilobyte;
+
+// With the libraries that it needs, it would add 4.5 MB to every process, and slow every start.
+struct Curl {
+  template <typename Signature>
+  using Function = SharedLibrary::Function<Signature>;
+
+  SharedLibrary code{"libcurl.so.4", "libcurl"};
+  Function<decltype(curl_global_init)> global_init{code, "curl_global_init"};
+  Function<decltype(curl_easy_init)> easy_init{code, "curl_easy_init"};
+  Function<decltype(curl_easy_setopt)> easy_setopt{code, "curl_easy_setopt"};
+  Function<decltype(curl_easy_perform)> easy_perform{code, "curl_easy_perform"};
+  Function<decltype(curl_easy_getinfo)> easy_getinfo{code, "curl_easy_getinfo"};
+  Function<decltype(curl_easy_strerror)> easy_strerror{code, "curl_easy_strerror"};
+  Function<decltype(curl_easy_reset)> easy_reset{code, "curl_easy_reset"};
+  Function<decltype(curl_easy_cleanup)> easy_cleanup{code, "curl_easy_cleanup"};
+  Function<decltype(curl_easy_escape)> easy_escape{code, "curl_easy_escape"};
+  Function<decltype(curl_free)> free{code, "curl_free"};
+  Function<decltype(curl_slist_append)> slist_append{code, "curl_slist_append"};
+  Function<decltype(curl_slist_free_all)> slist_free_all{code, "curl_slist_free_all"};
+};
+
+const Curl& curl() {
+  static const Curl loaded;
+  return loaded;
+}
+
+template <typename T, typename Deleter>
+std::unique_ptr<T, Deleter> owned(T* pointer, Deleter deleter) {
+  return {pointer, deleter};
+}
 
 std::string variable(const char* name, const std::string& otherwise = "") {
   const char* value = std::getenv(name);
@@ -42,12 +73,12 @@ struct Transfer {
 auto headers_of(const Request& request, const Account& account) {
   // The server checks the body against this hash, so it stores no bytes that changed on the way.
   const std::string hash = to_hex(sha256(request.body.value_or(ByteView{})));
-  curl_slist* list = curl_slist_append(nullptr, ("x-amz-content-sha256: " + hash).c_str());
-  if (request.body) list = curl_slist_append(list, "content-type: application/octet-stream");
+  curl_slist* list = curl().slist_append(nullptr, ("x-amz-content-sha256: " + hash).c_str());
+  if (request.body) list = curl().slist_append(list, "content-type: application/octet-stream");
   if (!account.session_token.empty()) {
-    list = curl_slist_append(list, ("x-amz-security-token: " + account.session_token).c_str());
+    list = curl().slist_append(list, ("x-amz-security-token: " + account.session_token).c_str());
   }
-  return std::unique_ptr<curl_slist, void (*)(curl_slist*)>(list, curl_slist_free_all);
+  return owned(list, curl().slist_free_all);
 }
 
 }  // namespace
@@ -67,19 +98,17 @@ Account Account::from_environment() {
 }
 
 std::string escaped(const std::string& text) {
-  const std::unique_ptr<char, void (*)(void*)> result(curl_easy_escape(nullptr, text.c_str(), 0),
-                                                      curl_free);
-  return result.get();
+  return owned(curl().easy_escape(nullptr, text.c_str(), 0), curl().free).get();
 }
 
 Connections::Connections(Account account) : account_(std::move(account)) {
-  curl_global_init(CURL_GLOBAL_DEFAULT);
+  curl().global_init(CURL_GLOBAL_DEFAULT);
 }
 
 Response Connections::send(const Request& request, CallProgress& progress) {
   Handle handle = take_handle();
   const auto set = [&](CURLoption option, auto value) {
-    curl_easy_setopt(handle.get(), option, value);
+    curl().easy_setopt(handle.get(), option, value);
   };
   Transfer transfer{progress, std::max(request.longest_answer, kLongestError)};
   const auto headers = headers_of(request, account_);
@@ -111,13 +140,13 @@ Response Connections::send(const Request& request, CallProgress& progress) {
   }
 
   // libcurl's longer message may quote the address, and so a password.
-  const CURLcode result = curl_easy_perform(handle.get());
+  const CURLcode result = curl().easy_perform(handle.get());
   if (result == CURLE_WRITE_ERROR) throw Failure("the server sent more than was asked for");
-  if (result != CURLE_OK) throw Failure("{}", curl_easy_strerror(result));
+  if (result != CURLE_OK) throw Failure("{}", curl().easy_strerror(result));
   Response response{.body = std::move(transfer.body)};
-  curl_easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
+  curl().easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
 
-  curl_easy_reset(handle.get());
+  curl().easy_reset(handle.get());
   const std::lock_guard lock(mutex_);
   idle_.push_back(std::move(handle));
   return response;
@@ -125,7 +154,7 @@ Response Connections::send(const Request& request, CallProgress& progress) {
 
 Connections::Handle Connections::take_handle() {
   const std::lock_guard lock(mutex_);
-  if (idle_.empty()) return {curl_easy_init(), curl_easy_cleanup};
+  if (idle_.empty()) return {curl().easy_init(), [](void* done) { curl().easy_cleanup(done); }};
   Handle handle = std::move(idle_.back());
   idle_.pop_back();
   return handle;
