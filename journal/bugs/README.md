@@ -336,6 +336,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
 - [A first pass's senders could swamp a busy receiver](first-pass-swamps-a-receiver.md)
 - [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)
 - [The pages said nothing when something was amiss](pages-say-nothing.md)

@@ -4,6 +4,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/system/loader_pages.h"
 #include "base/system/resources.h"
 #include "base/system/settled_bytes.h"
 #include "cli/commands/commands.h"
@@ -107,6 +108,7 @@ void run_worker(const WorkerCommand& command) {
   const double cpu_before = cpu_seconds_used();
   const uint64_t kernel = kernel_probe();
   const double probe_seconds = cpu_seconds_used() - cpu_before;
+  release_loader_pages();
 
   const auto give_up = [&runtime](const std::string& reason) {
     runtime.post([reason] { throw Failure("the farm refuses this worker: {}", reason); });
