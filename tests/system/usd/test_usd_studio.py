@@ -21,7 +21,7 @@ SAMPLES = [
     ),
     ("teapot/DrawModes.usd", (), []),
     ("intent-vfx/scenes/simpleAssetScene.usd", (), []),
-    ("intent-vfx/scenes/teapotScene_still.usda", ("--allow", "primvars"), ["instancer_teapot"]),
+    ("intent-vfx/scenes/teapotScene_still.usda", (), []),
     ("subdivision-creases/Creases_SpinningPyramids.usda", ("--time", 20), []),
     ("primvar-interpolation/primvar_interpolation.usda", (), []),
     ("texture-transform/TextureTransformTest.usd", (), []),
