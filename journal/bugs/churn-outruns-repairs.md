@@ -8,4 +8,6 @@
 
 **Tried.** Fetching eight small blobs at once, and not two. That trial passed, with every image exact, but its six frames took 32 to 285 s. That is no evidence of a gain, so the change was dropped.
 
-**Next.** Run the trial on a quiet machine. Let the rays for a lost region wait while the job goes on.
+**With cores of its own.** At 676f7797, on the same machine with the farm at a higher priority, the trial passed. Its 17 frames were exact, but took 18 to 107 s, where one with no fault takes 4.
+
+**Next.** Let the rays for a lost region wait while the job goes on.
