@@ -65,11 +65,22 @@ The fourth run of each relight was profiled.
 
 The wrong guess was that replicas and hops were most of the gap. Outdoors, hops halved and the frame did not get faster. What is left is the cost of a path, which is spread flat.
 
+**Method.** As above, on Zen 4 machines, where the code of the last runs took 21.9 s for the frame that had taken 15.5. Every figure is one run, of a build with switches that was not committed.
+
+1. **They end the wait,** and the cold preview went from 26 s to 10 ([page-proxies.md](page-proxies.md)). What is left of it is copying: the first pass needs some 30 GB of replicas, and the farm copies 8 GB a second.
+2. **Nearly:** 2.4 s, from 4.5.
+3. Denoising is the library's convolutions, and then the fetching ([denoising-on-the-farm.md](denoising-on-the-farm.md#on-real-machines)). A draft takes 0.25 s to start and 0.4 to trace. Its last rays then take 0.5 s,
+   mostly for texture pages, and the client 0.15. Nothing that was tried shortened it.
+4. **18 ms, so yes** ([eager-replicas.md](eager-replicas.md#on-real-machines)).
+
 **A second run's questions,** written before it too.
 
 5. A cold frame copies little in its first 4 s, and `market`'s threads retry deferred rays for 20 s. Does either restraint pay?
 6. What do the price of replicas and the order of patches each gain, and what do gathered tile states?
 7. Do the production shots and a store run at this size at all?
+
+The restraint of the first pass made no difference that could be seen, fewer retries made `market` slower, and a lower price changed nothing. The order of patches was not run alone. [Gathered states](gathered-states.md) save 0.1 s.
+The production shots ran, and were [half idle](costly-paths.md). The store ran only on 16 workers.
 
 ## With proxies for pages, a faster path, the production shots and a store
 
@@ -78,3 +89,51 @@ The wrong guess was that replicas and hops were most of the gap. Outdoors, hops 
 1. How far is each row of the main job from its aim now, in three turns with 50a9a74, and what does the loss of a machine cost?
 2. How long do the five production shots take, and do smaller windows and turns end their idleness?
 3. With a store: what does a warm frame lose, what does the loss of a quarter cost, and how long does the first frame take on empty workers?
+
+**Method.** As above, but on Zen 3 machines, which lack AVX-512. 50a9a74 took 15.2 to 16.9 s for a warm frame, so the aims are scaled by 1.35. Each build had one farm, whose nodes were all restarted for each turn;
+only the first turn of 50a9a74 followed its generating. The order was old, new, old, new, new, old. **The first two new turns were bd6c4a84, and the third 2cc36bb0,** which has the fix to the heap below. The second was profiled.
+
+| Seconds, and in brackets the first preview | New | 50a9a74 | Worst over worst | Scaled aim |
+|---|---|---|---|---|
+| Cold | 25.6, 24.6, 24.0 (8.4, 10.2, 10.4) | 24.1, 23.2, 23.1 (12.2, 13.1, 12.5) | 1.06 | 18.9 |
+| New lights and a new seed | 17.4, 15.4, 16.2 (1.9, 1.6, 1.7) | 16.9, 16.7, 16.7 (3.7, 4.6, 4.2) | 1.03 | 13.5 (2.7) |
+| New lights, the same seed | 11.7, 11.3, 11.3 (1.5, 1.2, 1.3) | 16.0, 15.2, 15.7 (4.1, 4.9, 3.7) | 0.73 | 8.1 (2.7) |
+| `market` | 72.7, 70.4, 67.1 (15.6, 15.4, 15.0) | 70.8, 66.8, 73.3 (15.5, 13.6, 32.9) | 0.99 | 40.5 |
+| `market` again | 51.2, 49.6, 48.2 (3.5, 3.0, 3.5) | not run | | 32.4 |
+| `aerial` after those | 21.3, 20.8, 20.4 (3.5, 4.5, 3.8) | not run | | 13.5 |
+| `street` | 19.6, 19.3, 18.3 (4.4, 4.4, 4.9) | not run | | 13.5 |
+| `waterfront` | 19.5, 19.8, 18.1 (1.8, 1.7, 1.8) | not run | | 13.5 |
+| Two drafts in each turn | 1.3 to 1.5 | not run | | 0.95 |
+| A quarter of the samples, denoised | 11.9, 11.7, 10.5 | | | 6.8 |
+
+1. **Only the preview of a view that the farm has seen meets its aim.** Every whole frame misses, by 1.3 to 1.8 times. In the last runs the first four ratios were 1.20, 1.22, 0.96 and 1.10. The two harbors
+   are not equal work: with its finer textures the new one fetched 10 GB of pages for a cold frame and 40 for `market`, against 2 and 3. No path was traced twice in a new turn.
+
+   | One frame of 2cc36bb0, each time for another artist, in this order | Seconds |
+   |---|---|
+   | No fault; and in the third turn | 17.0; 16.2 |
+   | The leader and its etcd member killed after 8.4 s | 15.4 |
+   | The hottest machine's workers frozen after 7.6 s | 20.0 |
+   | Those killed after 14.8 s, just before the end | 17.2 |
+
+   The four images were equal in every bit to the turn's. A kill costs under 2 s. **A freeze costs 3 to 4.6 s, and misses,** since 3 s pass before a worker whose port still answers is given up. A frozen leader
+   and a machine that loses power were not run.
+
+**The roofline,** from the third turn's accounts. Rendering is tracing, shading and filtering, so its row is the frame's time if nothing else cost anything.
+
+| Seconds on each of 400 cores | Cold | New seed | Same seed | `aerial` | `market` | Again |
+|---|---|---|---|---|---|---|
+| Rendering | 11.6 | 9.7 | 5.7 | 11.2 | 32.4 | 29.9 |
+| Rays, sockets and messages | 3.4 | 1.8 | 1.5 | 2.5 | 12.5 | 6.9 |
+| Loading regions, and fetching pages | 1.6 | 0.5 | 0.3 | 1.3 | 4.6 | 0.7 |
+| The film, and other work | 0.6 | 0.5 | 0.4 | 0.5 | 1.8 | 1.3 |
+| Held up, by the tunnel or the host | 3.2 | 2.6 | 1.7 | 3.1 | 10.4 | 8.2 |
+| Idle | 3.4 | 0.8 | 1.4 | 1.5 | 5.2 | 0.9 |
+
+Rendering and being held up together take over nine tenths of the scaled aim in every column but the first. So on such machines those aims need a cheaper path, whatever the farm does.
+
+**The profile** of a warm frame with a new seed, as shares of all cycles on five machines: the caster's loop 32%, entering instances 3.7%, the map's nodes 3.6%, `find_uvs` 2.9%, `find_local` 1.7%, the system's kernel 8.4%, the tunnel 4.3%,
+libc 3.2% and TLS 1.1%.
+
+**Later frames were slower than early ones.** Once kept hits had filled their room, every piece that a new view took from an old one had the heap trimmed, on the compute thread, ten times a second. "Other work" in the last `waterfront` was
+538 and 575 core-seconds, and 56 with the fix. malloc's own search of a fragmented heap took a further 4% in that profile, and was left as it is.
