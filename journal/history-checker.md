@@ -382,12 +382,22 @@ P99 to P112 were drawn from the documents, and six rules judge them. Doctored re
 | ddf368fc | 3107 | None | The production, the menagerie | 23 | 447 | 1,577 | |
 | d6be25f8 | 3104 | Folder | As above | 17 | 538 | 3,361 | |
 | d6be25f8 | 3108 | Folder, often unmounted | | 10 | 260 | 1,231 | |
+| d6be25f8 | 3109 | S3 | Only churn: 112 workers in ten minutes | 14 | 1,413 | 5,016 | `commands_end_cleanly` |
+| c705aca6 | 3110 | None | The production, the menagerie | 13 | 369 | 1,441 | |
+| c705aca6 | 3111 | Folder | The production | 11 | 272 | 1,376 | `nodes_recover`, by the checker's fault |
+| c705aca6 | 3111 | Folder | The same, with that mended | 12 | 266 | 1,354 | |
+| c705aca6 | 3112 | S3 | | 7 | 269 | 1,574 | |
 
-Both failures came of [one bug](bugs/bare-mount-point-takes-objects.md), which d6be25f8 no longer has. For 10 s after an unmount, pushes and images went to the bare mount point, and were acknowledged.
+The first two failures came of [one bug](bugs/bare-mount-point-takes-objects.md), which d6be25f8 no longer has. For 10 s after an unmount, pushes and images went to the bare mount point, and were acknowledged.
 The system test had restarted the coordinators after its unmount, and so never met those seconds.
 
+**Open:** in seed 3109, `ferry generate` starved on workers of 128 MB, whose frames left "no room for a task of 48.0 MB". During the churn 11 succeeded, 17 exited 75, and one was at 97% when its 150 s ran out.
+Afterwards one took 1.7 s. Nothing was lost. The cause was not looked for, and it has no test. This shows it:
+
+    python3 tools/history/trial.py --out /tmp/churn --seed 3109 --store s3 --seconds 600 --workers 8 --artists 3 --clients relights --faults churn
+
 The checker itself was wrong twice. It took every image from `wait` to mean `done`, though store.md lets one come earlier with a note. Only an image with that note is now excused.
-And in the first trial of seed 3104 it restarted a killed leader while the hung mirror still held a thread of it, and so its ports, which broke `nodes_recover`. That restart now waits for the store's fault to end.
+And in the first trial of seed 3104 it restarted a killed leader while the hung mirror still held a thread of it, and so its ports, which broke `nodes_recover`. Seed 3111 did the same to a worker. Such restarts now wait for the hang to end.
 
 ## Planted bugs
 

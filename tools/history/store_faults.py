@@ -25,8 +25,12 @@ def workers_hold_the_scene(studio: Any) -> bool:
     return bool(farm) and not scenes_short_of_copies(farm, [MAIN_SCENE])
 
 
-def ail(nemesis: Any, ailment: contextlib.AbstractContextManager[None], is_outage: bool) -> Iterator[None]:
-    """A frame is rendered meanwhile. In an outage no write succeeds, which the farm must notice."""
+def ail(
+    nemesis: Any, ailment: contextlib.AbstractContextManager[None], is_outage: bool, holds_threads: bool = False
+) -> Iterator[None]:
+    """A frame is rendered meanwhile. In an outage no write succeeds, which the farm must notice.
+
+    A killed node keeps its ports while the kernel holds one of its threads, so it restarts only afterwards."""
     studio = nemesis.studio
     nemesis.await_service()
     render_thumbnail(studio)
@@ -41,8 +45,7 @@ def ail(nemesis: Any, ailment: contextlib.AbstractContextManager[None], is_outag
         studio.record.add("store fault", start=start, key=frame["key"], is_outage=is_outage)
         if nemesis.dice.random() < nemesis.options.overlap:
             second = nemesis.dice.choice(("mass-loss", "mass-loss", "kill:leader", "empty-disk"))
-            # A thread that a hung mirror holds keeps a killed coordinator's ports, so it restarts afterwards.
-            (longer if second == "kill:leader" else shorter).enter_context(nemesis.inflict(second))
+            (longer if holds_threads else shorter).enter_context(nemesis.inflict(second))
         yield
         shorter.close()
         time.sleep(nemesis.dice.choice((0, 3, 8)))
@@ -55,7 +58,7 @@ def store_down(nemesis: Any, _: Node) -> Iterator[None]:
 
 @fault(("worker",), *OF_THE_STORE)
 def store_hangs(nemesis: Any, _: Node) -> Iterator[None]:
-    return ail(nemesis, nemesis.store.hung(), is_outage=True)
+    return ail(nemesis, nemesis.store.hung(), is_outage=True, holds_threads=nemesis.options.store == "folder")
 
 
 @fault(("worker",), *OF_THE_STORE)
