@@ -212,7 +212,7 @@ the commits that it cites.
 | [speed](speed.md) † | How does a farm of 32 compare with one process? | It comes close once its replicas are warm. | 1.16 to 1.33 times as long |
 | [real-machines](real-machines.md) † | Does it scale from 16 machines to 64? | Warm frames do, and first frames fall short. | 3.4 to 5.3 times as fast when warm |
 | [wide-runs](wide-runs.md) | How fast is the main job on 400 workers, beside 50a9a74? | Every run on real machines is listed. | |
-| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.3 times Cycles 3.4 and 2.2 times 4.5, with every core busy |
+| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.1 to 1.2 times Cycles 3.4 and 1.6 to 1.8 times 4.5, with every core busy |
 | [speed-by-turns](speed-by-turns.md) | What did the new seams cost, and the farm's fixes gain? | A local farm is faster than the release, and one process a little slower. | 12 to 33% less time; 2% more |
 | [speed-by-version](speed-by-version.md) | How fast was each build on real machines? | It gained until the correctness fixes, which lost it all again. | 24.7 s, then 12, then about 30 |
 | [before-the-release](before-the-release.md) | What changed between the builds before the first release? | Every stored format, the protocol and the pixels. | - |

@@ -1,7 +1,7 @@
 # Beside Cycles
 
-**Finding.** Ferry's kernel traces the kitchen faster than Cycles on the same cores, and with less noise. With every core busy it does 1.3 times
-the paths of Cycles 3.4, where the aim was 1.4, and 2.2 times those of Cycles 4.5.
+**Finding.** Ferry's kernel traces the kitchen faster than Cycles on the same cores, and with less noise. With every core busy it does 1.1 to 1.2 times
+the paths of Cycles 3.4, where the aim was 1.4, and 1.6 to 1.8 times those of Cycles 4.5.
 **Date:** 2027-01-04. **Status:** current.
 
 The first target was 150,000 paths/s/core on the kitchen at 8 bounces, on a core where Cycles does about
@@ -112,3 +112,28 @@ On all 32 cores of a quiet machine the kitchen became 1.39 to 1.55 times as fast
 
 **The target of 1.4 is missed in this setting,** so the 1.58 above flattered Ferry. Its noise was 0.181 and 0.335, against 0.198 and 0.357 for Cycles 3.4, and
 0.209 and 0.366 for 4.5. Ferry again loses more than Cycles does when every core is busy. No profile was taken on that machine.
+
+## At 63457013, on a quiet machine
+
+**2027-01-08.** `bench/cycles.py` as in the last table, on an AMD EPYC of 32 cores that ran nothing else. A time limit cut the third run short.
+
+| Run | Ferry, paths/s/core | Cycles 3.4 | Ratio | Cycles 4.5 | Ratio |
+|---|---|---|---|---|---|
+| 1 | 190,900 | 165,300 | **1.16** | 106,000 | 1.80 |
+| 2 | 164,800 | 154,000 | **1.07** | 104,900 | 1.57 |
+
+**That is further from 1.4 than e288e14 was.** The noise is unchanged. e288e14 was not run on this machine. [One tree](one-tree.md) cost the kitchen a tenth, which would explain much of it,
+and [the work since 102263c7](cost-of-a-path.md#whole-paths-on-a-quiet-machine) gains it nothing that shows.
+
+The same machine ran `bench/equal_noise.py --threads 4` for two builds by turns, three times each. The five subjects ran at the same time.
+
+| Subject, `--size`, `--spp` | Time for equal noise over Cycles 4.5's: 102263c7 | 63457013 | Ferry's µs a path: 102263c7 | 63457013 | Relative variance: 102263c7, 63457013, Cycles |
+|---|---|---|---|---|---|
+| `cloud`, 48, 64 | 0.29, 0.33, 0.34 | 0.19, 0.17, 0.20 | 34.3, 39.1, 40.6 | 27.1, 28.0, 33.6 | 6.23, 4.68, 3.09 |
+| `skin`, 160, 128 | 0.77, 0.80, 0.83 | 0.45, 0.48, 0.43 | 3.38, 3.76, 3.51 | 3.77, 4.13, 4.32 | 0.70, 0.34, 0.54 |
+| `brown_fur`, 160, 32 | 0.51, 0.57, 0.62 | **0.62, 0.61, 0.66** | 10.6, 10.5, 11.2 | 12.2, 12.3, 14.3 | 2.28, 2.08, 1.96 |
+| `pale_fur`, 160, 16 | 0.51, 0.60, 0.46 | **0.56, 0.60, 0.63** | 30.8, 31.7, 29.3 | 36.1, 35.9, 41.2 | 4.49, 4.47, 4.32 |
+| `motion`, 320, 64 | 2.80, 2.88, 2.78 | **1.05, 1.06, 1.01** | 1.92, 2.18, 2.02 | 1.86, 1.90, 2.21 | 0.110, 0.042, 0.037 |
+
+**Fur and motion miss the aim of a half,** and `motion` still fails the bench, which allows 1. **A path in fur takes 16 to 17% longer than before,** by the medians, and every run of the new build was slower
+than every run of the old. The cause is not known: no profile was taken.

@@ -66,3 +66,16 @@ Link-time optimisation was not tried again: see [eight-hits-at-once.md](eight-hi
 
 - That `find_local` waited for memory. Exact prefetches of each column changed nothing: it ran some 900 instructions a hit.
 - That a batch's texel reads were independent. Those that lacked one page each read it from disk, which tripled the bytes until a guard caught it.
+
+## Whole paths, on a quiet machine
+
+An AMD EPYC of 32 cores that ran nothing else took 102263c7 and 63457013 by turns, three times each. Between them lie this work, the [fitted top](fitted-top.md), [beams](beams.md) and [leaner steps](leaner-steps.md),
+so these are the gains of all together. The figure is `tracing_cpu_s` over `paths` from `ferry render --preload --threads 32 --resolution 960x540 --spp 16 --bounces 8 --stats FILE`. The harbor is 1 GB.
+
+| µs a path | 102263c7 | 63457013 | Medians |
+|---|---|---|---|
+| `waterfront` | 8.84, 9.58, 9.14 | 7.47, 7.74, 8.04 | 0.85 |
+| `market` | 19.4, 19.8, 18.1 | 14.7, 16.3, 16.6 | 0.84 |
+| Kitchen | 6.17, 6.77, 6.25 | 5.59, 6.15, 6.28 | 0.98, less than the runs differ |
+
+Each frame took only 1 to 6 s, and started with no top. [Fur became slower](beside-cycles.md#at-63457013-on-a-quiet-machine), and [tight workers](one-tree.md#tight-workers-on-a-quiet-machine) came no nearer to one process.

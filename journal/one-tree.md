@@ -69,3 +69,27 @@ The vector arithmetic alone is an estimated 450. The largest single stalls are t
 
 **Packets of camera rays were not built.** Sharing the top among a pixel's samples would spare some 12 nodes a path, all of them in the first-level cache: an estimated 2% of a frame.
 Sharing the regions' nodes and the decoding too might reach 6%.
+
+## Tight workers on a quiet machine
+
+An AMD EPYC of 32 cores that ran nothing else took two builds by turns, three times each. Each run had a new farm, and timed one process afresh before each frame:
+
+    bench/instances.py --workers 8 --resolution 480x270 --spp 16 --frames 3 --hall
+    bench/instances.py --workers 8 --resolution 480x270 --spp 16 --frames 3 --scale 0.03 --view wide
+
+The hall is 227 MB on workers of 98 MB, and the forest 440 MB on workers of 167 MB. The figure is the farm's wall time over one process's, which is the CPU time of its tracing over its eight threads.
+All 36 images equalled one process's.
+
+| | 102263c7 | 63457013 |
+|---|---|---|
+| Hall, first frame | 2.28, 2.24, 2.22 | **2.57**, 2.17, **2.57** |
+| Second | 2.07, 1.85, 2.02 | 2.13, 1.95, 1.92 |
+| Third | 1.82, 2.07, 1.79 | 2.23, 2.10, 2.09 |
+| The later two: seconds; hops a path | 3.4 to 4.8; 1.44 to 1.52 | 3.4 to 4.2; 1.46 to 1.53 |
+| Forest, first frame | 1.60, 1.70, 1.70 | 1.68, **2.01**, 1.86 |
+| Second | 1.62, 1.75, 1.61 | 1.63, 1.66, 1.64 |
+| Third | 1.57, 1.56, 1.61 | 1.52, 1.60, 1.67 |
+| The later two: seconds; hops a path | 6.1 to 7.4; 2.49 to 2.58 | 5.3 to 6.1; 2.54 to 2.60 |
+
+**Every frame misses the aim of 1.4.** One process takes 7% less time in the hall and 13% less in the forest, by the medians. But the later frames still spend 3.8 to 5.4 µs of CPU time beyond it for each hop, where they spent 3.9 to 6.2.
+The seconds are worked out from the ratios.
