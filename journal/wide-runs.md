@@ -137,3 +137,26 @@ libc 3.2% and TLS 1.1%.
 
 **Later frames were slower than early ones.** Once kept hits had filled their room, every piece that a new view took from an old one had the heap trimmed, on the compute thread, ten times a second. "Other work" in the last `waterfront` was
 538 and 575 core-seconds, and 56 with the fix. malloc's own search of a fragmented heap took a further 4% in that profile, and was left as it is.
+
+### The production shots
+
+They ran at 2cc36bb0, in the order of the rows, after a restart. Generating took 79 s. Each figure is one run. A machine was lost during the final of `tavern`, which nobody had planned, so the later frames had 392 workers.
+
+| Seconds; first preview; rendering alone, on 400 cores | Working frame of a new view | Final | Aims, not scaled |
+|---|---|---|---|
+| `regatta` | 17.2; 16.5; 4.0 | 80.5; 76.5; 48 | 12, 60 |
+| `tavern` | 16.3; 15.6; 4.7 | 123.4; 13.6; 54 | 12, 60 |
+| `grove` | 6.4; 5.3; 3.5 | 59.2; 3.9; 49 | 12, 150 |
+| `cloud` | 39.5; 22.2; 11.5 | not run | 12, 150 |
+| `fur` | 25.9; 21.8; 11.0 | not run | 12, 150 |
+
+**Only `grove` meets its aims, and no first preview comes near 2 s.** A working frame waits for [its longest paths](costly-paths.md). The two slow finals show [an open bug](bugs/long-paths-are-taken-for-lost.md). There was no time
+for the other two, whose rendering alone would take about three minutes each. Two crops of each frame were exact, except that the check of `cloud` was stopped after a minute, with no verdict.
+
+### The store
+
+**None of its three rows was measured,** because the scene never got into the store. SeaweedFS ran on eight machines of four cores and 16 GB, each with a volume server and an S3 gateway, with no limit set on uploads. Two had lost a third or more of their
+cores to the host. The running farm was given the store, and sent it 0.35 GB a second, with many calls timing out after 20 s. The gateways grew to 10 to 14 GB, and the kernel killed six of the store's processes for lack of memory. They were
+started again, but the store stayed at 63 of 100 GB, and the time was up after seven minutes. A second machine of workers was lost meanwhile. `ferry status` said all along that the store was in trouble.
+
+The likely cause is that 400 workers upload at once, and repeat calls that the store is still working on. It was not confirmed. On 16 workers and two such servers, a frame that lost half the workers and their disks took 19.5 s, and four crops of it were exact.
