@@ -101,6 +101,31 @@ its leaves. Eight-bit copies of those in each leaf would cut that to 80, for 12 
 **Nine million** shorter hairs with two keys, in one prim of 1.5 GB, baked in 266 CPU seconds to 338 bytes each. Under a `--memory` of 4 GB, the larger of the two processes
 peaked at 3.5 GB. USD holds a prim whole, so a groom that must bake in less has to be several prims.
 
+### Fur that was 40% too bright
+
+In a room exported from Blender, a ball of 60,000 hairs with melanin 0.3 and redness 0.8 was about 40% brighter than in Cycles. **The two had different pigments.** Ferry's defaults are d'Eon's,
+as in MaterialX: eumelanin absorbs (0.419, 0.697, 1.37) and pheomelanin (0.187, 0.4, 1.05). Cycles' absorb (0.506, 0.841, 1.653) and (0.343, 0.733, 1.924), which at that redness is
+1.6 to 1.7 times as much. The bench gives Ferry those. The manual's shot for Blender's fur did not, and now does.
+
+These are the means of 60 x 57 pixels round the ball, with some of the room, in a frame of 240 x 135 at 256 samples. The room had plain colours, and no motion, smoke, garden or window glass.
+Each row keeps the changes of that renderer's rows above it. A second seed moved Cycles' last row by under 0.2%.
+
+| | Red, green, blue |
+|---|---|
+| Cycles 4.5, at 8 bounces | 0.2494, 0.1343, 0.0555 |
+| Without its default clamp of 10 | 0.2552, 0.1369, 0.0559 |
+| At 64 bounces, since it counts those in hair | 0.2601, 0.1372, 0.0560 |
+| Without its default Filter Glossy | 0.2692, 0.1414, 0.0572 |
+| With round hairs | **0.2690, 0.1414, 0.0573** |
+| Ferry, with its own pigments | 0.3168, 0.1788, 0.0827 |
+| With Cycles' | 0.2691, 0.1416, 0.0575 |
+| At 65 bounces, which are Cycles' 64, and another seed | **0.2707, 0.1416, 0.0572** |
+
+So a gap of 27, 33 and 49% became one of 0.6% at most. The room's skin differs for [another reason](subsurface.md#paler-than-in-cycles).
+
+The glass had to go because its shadows were off in Blender. With that slab in the window Cycles' unclamped red *rises* from 0.255 to 0.437, probably since light arrives both by shadow rays and
+by refracted ones. In Ferry, as a thin pane, it takes 0.269 to 0.251.
+
 ## Wrong guesses
 
 - Cycles on one thread took 4 to 8 times the CPU that it took on two, and more CPU than wall time. The cause was not found, and those runs are not counted.

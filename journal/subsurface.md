@@ -65,6 +65,21 @@ These are at 128 x 128 x 32. The rows after the second are each against the seco
 The channels' odds pay in linear light, which the bench measures. After a tone curve, green and blue lose what red gains, and the longer walks are a net cost.
 The bench now gives a variance of 0.345, and 0.34 to 0.38, in three runs, of Cycles' time.
 
+## Paler than in Cycles
+
+In [a room from Blender](curves.md#fur-that-was-40-too-bright), a character's skin was said to be 18% off Cycles'. With 64 bounces, and without Cycles' clamp and Filter Glossy, 3, 10 and 14% are left.
+**Cycles' Random Walk reflects less than the colour that it is given, and Ferry's reflects that colour.** Here it is (0.8, 0.5, 0.38). These are means of 16 x 32 pixels of the belly, at 512 samples or more.
+
+| | Ferry | Cycles 4.5 |
+|---|---|---|
+| In the room | 0.266, 0.121, 0.082 | 0.258, 0.110, 0.072 |
+| In the room, without subsurface | 0.264, 0.121, 0.083 | 0.264, 0.121, 0.082 |
+| Alone under a sky of 1, with no specular layer | 0.806, 0.501, 0.381 | 0.783, 0.453, 0.333 |
+| The same, with a tenth of the radius | **0.799, 0.499, 0.378** | 0.776, 0.452, 0.332 |
+
+A thin, backlit ear is (0.472, 0.145, 0.110) in Ferry and (0.515, 0.131, 0.096) in Cycles, and within 1.4% without subsurface. So the walks also differ by 8% in the red of a thin part.
+That was not traced further, nor checked against a third renderer.
+
 ## Wrong guesses
 
 The first figure was 0.25, with Cycles at 11.3 µs. It had one thread, with which it takes far more CPU time a path than with two. The bench now uses two.
