@@ -10,4 +10,6 @@
 
 **With cores of its own.** At 676f7797, on the same machine with the farm at a higher priority, the trial passed. Its 17 frames were exact, but took 18 to 107 s, where one with no fault takes 4.
 
+**Bakes starve too.** In ten minutes of such churn, [the history checker](../history-checker.md#a-store-and-backups) had 1,413 small jobs, and every image was exact. But `ferry generate` found "no room for a task" on workers of 128 MB: 11 succeeded, 17 exited 75, and one outlasted its 150 s.
+
 **Next.** Let the rays for a lost region wait while the job goes on.
