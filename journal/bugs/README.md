@@ -340,6 +340,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
 - [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
 - [A first pass's senders could swamp a busy receiver](first-pass-swamps-a-receiver.md)
 - [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)

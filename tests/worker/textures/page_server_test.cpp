@@ -40,9 +40,24 @@ int count_served(PagingWorker& holder, int calls, Duration apart) {
   return served;
 }
 
+void set_size_of_farm(PagingWorker& worker, WorkerNumber size) {
+  std::map<WorkerNumber, ClusterView::Peer> peers;
+  for (WorkerNumber peer = 0; peer < size; ++peer)
+    peers[peer] = {.address = WorkerParts::address_of(peer)};
+  worker.context.cluster.set_live_workers(peers);
+}
+
+TEST(PageServer, NeverDeclinesAmongThreeWorkers) {
+  World world;
+  PagingWorker holder(world, 0, 72 * kMegabyte);
+  set_size_of_farm(holder, 3);
+  EXPECT_EQ(count_served(holder, 400, 1ms), 400);
+}
+
 TEST(PageServer, DeclinesOnlyPastItsAllowance) {
   World world;
   PagingWorker holder(world, 0, 72 * kMegabyte);  // Its allowance is about a megabyte.
+  set_size_of_farm(holder, 4);
   EXPECT_EQ(count_served(holder, 400, 1s), 400);
   EXPECT_LT(count_served(holder, 400, 1ms), 20);
 }

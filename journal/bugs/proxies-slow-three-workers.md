@@ -1,0 +1,8 @@
+# Proxies for texture pages slowed a farm of three
+
+**How it showed.** The simulator's seed 1235, with three workers of 512 KB, was still at work when its time ran out at 1,067 s.
+
+**Cause.** Its servers declined calls for pages. With only two askers a proxy saves at most one copy of a page, and costs a hop and room in another cache.
+
+**Fix.** No server declines among fewer than four workers. The seed, unchanged, now ends at 845 s. `PageServer.NeverDeclinesAmongThreeWorkers` tests it.
+It does nothing for the [three other seeds](tiny-workers-outlast-the-simulator.md) that run out of time on such workers.
