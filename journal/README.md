@@ -28,7 +28,7 @@ the commits that it cites.
 | [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
 | [costly-paths](costly-paths.md) | Why did fur and smoke leave 400 workers idle? | Homes hoarded paths, and the last ones hopped a thousand times. | A working frame of `regatta` takes 16 s, down from 26 |
-| [gathered-states](gathered-states.md) | Need every tile state have a file of its own? | Those that nobody waits for are gathered. | 30% less CPU time in the film |
+| [gathered-states](gathered-states.md) | Need every tile state have a file of its own? | Yes: gathering them was reverted. | It saved 0.1 s, and cost a quarter more disk |
 | [page-proxies](page-proxies.md) | How do 400 workers get the pages of one texture? | Through caches on the relay grid, chosen by a hash. | A cold preview takes 10 s, down from 26 |
 | [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
 | [kept-hits](kept-hits.md) | What is kept between relights? | Each cast's answer, under a hash of its ray. | 1.2 to 1.6 times as fast with every light moved, for 4 to 7% of a new view |

@@ -154,33 +154,23 @@ void TileStore::scrub_after(const TileStateName& name, uint64_t round) {
   });
 }
 
-void TileStore::put(const TileStateName& name, State state, Duration patience) {
+void TileStore::put(const TileStateName& name, State state) {
   if (!entries_.emplace(name, Entry{state}).second) return;
   unsynced_bytes_ += state->size();
   waiting_.push_back({name, std::move(state)});
-  const auto hurry = [this] {
-    is_write_due_ = !waiting_.empty();
-    write_next();
-  };
-  if (patience == 0s) {
-    hurry();
-  } else {
-    next_write_.start(runtime_, patience, hurry);
-  }
+  write_next();
   on_put_(name);
 }
 
 void TileStore::write_next() {
   if (writing_) return;
   if (!moving_.empty()) return write(std::exchange(moving_, {}));
-  if (!is_write_due_) return;
   Batch batch;
   for (size_t bytes = 0; !waiting_.empty() && batch.size() < kMaxRows && bytes < kMaxFileBytes;) {
     bytes += waiting_.front().state->size();
     batch.push_back(std::move(waiting_.front()));
     waiting_.pop_front();
   }
-  is_write_due_ = !waiting_.empty();
   if (!batch.empty()) write(batch);
 }
 

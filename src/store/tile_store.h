@@ -22,9 +22,8 @@ class TileStore {
   TileStore(Runtime& runtime, Disk& disk, std::function<void(uint64_t job)> on_change);
 
   // The state must have passed its check. It can be read at once, but counts as kept only when
-  // `synced` lists it. If the disk refuses it, it is forgotten. It may wait for `patience`, to
-  // share a file with others.
-  void put(const TileStateName& name, State state, Duration patience = {});
+  // `synced` lists it. If the disk refuses it, it is forgotten.
+  void put(const TileStateName& name, State state);
   // `on_put` is called for each new state, without waiting for the disk.
   void watch(std::function<void(const TileStateName&)> on_put) { on_put_ = std::move(on_put); }
   // Answers with nothing if the state is not here, or is damaged, and then forgets it.
@@ -109,8 +108,6 @@ class TileStore {
   std::deque<Write> waiting_;
   Batch moving_;  // The states that a compaction has read, and that wait to be written.
   enum class Compaction : uint8_t { kIdle, kUnderWay, kRefused } compaction_ = Compaction::kIdle;
-  CoalescingTimer next_write_;
-  bool is_write_due_ = false;  // Whether any of the states that wait has run out of patience.
   bool writing_ = false;
   std::optional<Duration> scrub_gap_;  // While a round of scrubbing is under way.
   uint64_t scrub_round_ = 0;

@@ -12,7 +12,6 @@ constexpr size_t kMaxWaitingReads = 1024;
 constexpr uint64_t kMostBytesARead = 4 * kMegabyte;
 constexpr Duration kTimeARead = 1s;
 constexpr int kLeastTilesARead = 4;
-constexpr Duration kGathering = 400ms;
 
 }  // namespace
 
@@ -128,18 +127,11 @@ void FilmKeeper::commit(const TileStateName& from, uint32_t end,
   });
 }
 
-// A file costs far more than a state's bytes. So the states between a running job's first and its
-// last, which nobody waits for, are gathered for a while if there is room.
-Duration FilmKeeper::patience_for(const TileStateName& name) const {
-  const bool is_awaited = name.samples == 1 || name.samples >= films_.at(name.job).samples;
-  return is_awaited || store_.unsynced_bytes() > context_.budget.units / 16 ? 0ms : kGathering;
-}
-
 void FilmKeeper::keep(const TileStateName& name, const TileStore::State& state) {
   const ScopedActivity doing(Activity::kFilm);
   const pb::TilePlan* plan = plan_of(name.job, name.tile);
   if (plan == nullptr) return;
-  store_.put(name, state, patience_for(name));
+  store_.put(name, state);
   if (const Address* partner = context_.cluster.address_of(plan->partner())) {
     pb::Envelope envelope;
     envelope.set_tile_state(state->data(), state->size());
@@ -152,7 +144,7 @@ void FilmKeeper::receive(ByteView state) {
   const std::optional<TileStateName> name = check_tile_state(state);
   if (!name || store_.unsynced_bytes() > context_.budget.units / 2) return;
   if (plan_of(name->job, name->tile) == nullptr) return;
-  store_.put(*name, std::make_shared<Bytes>(state.begin(), state.end()), patience_for(*name));
+  store_.put(*name, std::make_shared<Bytes>(state.begin(), state.end()));
 }
 
 void FilmKeeper::serve(const pb::ReadTiles& request, const Endpoint::Respond& respond) {

@@ -61,7 +61,6 @@ class FilmKeeper {
   };
 
   const pb::TilePlan* plan_of(JobId job, uint32_t tile) const;
-  Duration patience_for(const TileStateName& name) const;
   void keep(const TileStateName& name, const TileStore::State& state);
   uint64_t bytes_a_read() const;
   void start_reads();

@@ -49,23 +49,6 @@ TEST_F(FilmKeeperTest, ReachesAGoalWhenItsLastTileHasItsFirstOrFinalStateOnDisk)
   EXPECT_THAT(reached, ::testing::ElementsAre(false, true, false, false, false, true));
 }
 
-TEST_F(FilmKeeperTest, StatesThatNobodyWaitsForShareAFileWithTheNextThatIsAwaited) {
-  pb::JobPlan plan;
-  plan.set_job(kJob);
-  plan.set_tracing(true);
-  plan.set_samples(32);
-  plan.add_tiles()->set_duty(pb::TilePlan::SECOND);
-  keeper.apply(plan);
-  for (const uint32_t samples : {4, 8, 16, 32}) {
-    keeper.receive(encode_tile_state({kJob, 0, samples}, TileSums({0, 0, 2, 2}, 3)));
-    bool has_waited = false;
-    timeline.after(80ms, [&] { has_waited = true; });
-    while (!has_waited) timeline.step();
-  }
-  EXPECT_EQ(keeper.store().synced(kJob).size(), 4);
-  EXPECT_EQ(disk.list("tiles").size(), 1);
-}
-
 TEST_F(FilmKeeperTest, AnswersForAFewLargeStatesAndSaysHowManyAreLeft) {
   pb::JobPlan plan;
   plan.set_job(kJob);
