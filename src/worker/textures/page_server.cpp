@@ -82,6 +82,8 @@ bool PageServer::declines(std::span<const PageName> names) {
   // With two askers, a proxy would spare it one copy of a page at most, and cost a hop and a cache.
   constexpr size_t kLeastWorkersForProxies = 4;
   if (context_.cluster.live_workers.size() < kLeastWorkersForProxies) return false;
+  // A proxy with a cache like this one would lose a call's first pages before its last had come.
+  if (context_.budget.pages < kMaxPagesInACall * kMaxPageBytes) return false;
   const Instant now = context_.runtime.now();
   if (allowance_spent_until_ - now > kAllowancePeriod) {
     if (now - last_declined_ > 1min)
