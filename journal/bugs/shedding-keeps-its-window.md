@@ -8,7 +8,8 @@
 
 **Cause.** The window is halved once a round, and a round ends when enough credit has come home. The credit of a shed attempt never does, so a home that shed all its rays stayed in one round.
 
-**Fix.** Shed credit counts toward the end of the round.
+**Fix.** The round ends when a piece that has restarted is shed, so the window is cut again. The first fix counted all shed credit toward the round, which cut it twice for one crowding:
+seeds 1229 and 1235 took 61 and 19 minutes with that, and 52 and 15 without.
 
 **Test.** `HomeTest.AHomeThatShedsAgainAndAgainStartsFewerPathsEachTime`, which was seen to fail without the fix.
 

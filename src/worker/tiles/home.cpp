@@ -366,12 +366,12 @@ void Home::relax_patience(Holding& holding) const {
 // jobs share that memory, so it is the window of them all that shrinks as it fills.
 void Home::defer(Tasks::iterator task, const Run& run) {
   Holding& holding = holdings_[run.ticket.job];
+  const bool must_shed = run.records.size() > free_ray_memory();
+  // Shed credit never comes home to end the round. If a restart is shed too, one cut was too few.
+  if (must_shed && task->second.restarts > 0) window_.note_return(window_.most());
   if (2 * (deferred_bytes() + run.records.size()) > free_ray_memory())
     window_.note_crowding(credit_out_, task->second.attempt.has_long_paths());
-  if (run.records.size() > free_ray_memory()) {
-    window_.note_return(task->second.attempt.credit_out());
-    return restart(task, &JobCounters::shed_paths, true);
-  }
+  if (must_shed) return restart(task, &JobCounters::shed_paths, true);
   holding.deferred[run.ticket.pass()].add({run.ticket, RunKind::kRays, run.records});
   ++task->second.deferred_runs;
   next_release_.start(context_.runtime, kReleasePeriod, [this] { release_deferred(); });
