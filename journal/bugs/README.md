@@ -8,6 +8,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Long paths are taken for lost, and then slow the recovery from a real loss](long-paths-are-taken-for-lost.md)
+- [An artist who floods a simulated farm can get too far ahead of another](flood-gets-too-far-ahead.md)
 - [Hundreds of workers can swamp a small store](workers-swamp-a-small-store.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [A simulated frame on workers of 2 MB or less can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
