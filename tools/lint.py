@@ -138,6 +138,7 @@ CHECKS = {
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("checks", nargs="*", help=f"of {', '.join(CHECKS)} (default: all)")
+    parser.add_argument("--without", choices=CHECKS, metavar="CHECK", help="leave this one out")
     parser.add_argument("--root", type=pathlib.Path, default=pathlib.Path(__file__).parent.parent)
     arguments = parser.parse_args()
     if unknown := set(arguments.checks) - set(CHECKS):
@@ -145,6 +146,8 @@ def main():
 
     failed = False
     for name in arguments.checks or CHECKS:
+        if name == arguments.without:
+            continue
         start = time.monotonic()
         faults = list(CHECKS[name](arguments.root.resolve()))
         verdict = f"{name}: {'FAILED' if faults else 'ok'} ({time.monotonic() - start:.0f} s)"
