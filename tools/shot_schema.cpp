@@ -30,6 +30,7 @@ constexpr bool kIsA<Template<Args...>, Template> = true;
 const std::map<std::string_view, size_t> kMostItems = {{"lights", kMaxEmitters},
                                                        {"via", kMaxCameraKeys},
                                                        {"groups", kMaxGroupSettings},
+                                                       {"emitters", kMaxEmitterSettings},
                                                        {"objects", kMaxObjectSettings},
                                                        {"materials", kMaxMaterialOverrides},
                                                        {"illuminates", kMaxObjectPatterns},

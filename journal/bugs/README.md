@@ -229,6 +229,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One artist's `submit --variant` changed what a pushed name meant for everybody](variant-moves-name.md)
 - [A vast floor was shaded in the wrong place](vast-floor-moves-its-hits.md)
 - [USD's vertex colours turned grey at a distance and in bounce light](vertex-colours-turn-grey.md)
+- [A volume's glow ignored the gain and tint of its group](volume-glow-ignores-its-group.md)
 - [The visibility and matte primvars of other renderers were ignored](visibility-primvars-ignored.md)
 - [What an importer could not render ended in exit 0](wrong-pictures-exit-0.md)
 

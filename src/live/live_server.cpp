@@ -54,8 +54,10 @@ WebResponse picture_response(const Session::Print& print, const DisplayTable* di
 Json describe(const std::optional<Pick>& pick) {
   if (!pick) return nullptr;
   const auto list = [](Vec3d v) { return Json{v.x, v.y, v.z}; };
-  return {
-      {"object", pick->object}, {"position", list(pick->position)}, {"normal", list(pick->normal)}};
+  return {{"object", pick->object},
+          {"position", list(pick->position)},
+          {"normal", list(pick->normal)},
+          {"is_emitter", pick->is_emitter}};
 }
 
 std::optional<PixelRect> region_in(const Json& request) {
@@ -77,7 +79,8 @@ constexpr std::pair<std::string_view, Action> kActions[] = {
      [](Session& session, const Json& request) { session.set_region(region_in(request)); }},
     {"solo",
      [](Session& session, const Json& request) {
-       session.solo(request.value("groups", Json::array()), request.value("light", uint64_t{0}));
+       session.solo(request.value("groups", Json::array()), request.value("light", uint64_t{0}),
+                    request.value("emitter", ""));
      }},
     {"find",
      [](Session& session, const Json& request) { session.find_lights(request.at("text")); }},

@@ -1,5 +1,6 @@
 #include "live/screen.h"
 
+#include "live/glowing_objects.h"
 #include "protocol/view.h"
 #include "shading/lights/light_groups.h"
 
@@ -26,19 +27,28 @@ void darken_all_but(const std::set<std::string>& soloed, Shot& shot) {
   }
 }
 
-}  // namespace
-
-void darken_all_but_light(size_t index, Shot& shot) {
-  Light& light = shot.lights[index];
-  const std::string old_group(LightGroups::name_of(light));
+// `group` is that of one of the shot's lights or emitters.
+void darken_all_but_member(std::string& group, Shot& shot) {
+  const std::string old_group(group.empty() ? LightGroups::kDefault : group);
   std::string own_group = "solo";
   for (const Mix groups = mix_of(shot); groups.contains(own_group);) own_group += '-';
-  light.group = own_group;
+  group = own_group;
   for (GroupSetting& setting : shot.groups) {
     if (setting.name == old_group) setting.name = own_group;
   }
   shot.aovs.light_groups = false;
   darken_all_but({own_group}, shot);
+}
+
+}  // namespace
+
+void darken_all_but_light(size_t index, Shot& shot) {
+  darken_all_but_member(shot.lights[index].group, shot);
+}
+
+void darken_all_but_emitter(const std::string& object, Shot& shot) {
+  shot.emitters.push_back(settings_by_object(shot, {object}).at(object));
+  darken_all_but_member(shot.emitters.back().group.value(), shot);
 }
 
 void Screen::prepare(Edit& edit) {

@@ -8,6 +8,7 @@ namespace ferry {
 
 // The others keep their shapes, and so their shadows.
 void darken_all_but_light(size_t index, Shot& shot);
+void darken_all_but_emitter(const std::string& object, Shot& shot);
 
 // What the page shows: a picture of the frame and, while there is a region, one of that on top. A
 // picture is replaced only by a whole one, and never by one of an older edit.

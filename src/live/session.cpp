@@ -108,6 +108,7 @@ Json Session::state() const {
       {"region", nullptr},
       {"solo", screen_.soloed()},
       {"soloed_light", soloed_light_},
+      {"soloed_emitter", soloed_emitter_},
       {"newest_light", light_ids_.newest()},
       {"sought", sought_},
       {"final", final_},
@@ -220,11 +221,16 @@ void Session::set_region(std::optional<PixelRect> region) {
   render();
 }
 
-void Session::solo(std::set<std::string> groups, uint64_t light) {
+void Session::solo(std::set<std::string> groups, uint64_t light, std::string emitter) {
   const std::lock_guard lock(mutex_);
-  if (light != 0) groups.clear();
+  if (!emitter.empty() && !settings_by_object(shot_.shot, glowing_).contains(emitter))
+    throw BadInput("there is no emitter \"{:.80}\"", emitter);
+  if (light != 0) emitter.clear();
+  if (light != 0 || !emitter.empty()) groups.clear();
   screen_.solo(std::move(groups));
-  const bool needs_only_a_mix = shot_.shot.aovs.light_groups && light == soloed_light_;
+  const bool needs_only_a_mix =
+      shot_.shot.aovs.light_groups && light == soloed_light_ && emitter == soloed_emitter_;
+  soloed_emitter_ = std::move(emitter);
   soloed_light_ = light;
   if (!needs_only_a_mix) return render();
   announce();
@@ -233,7 +239,7 @@ void Session::solo(std::set<std::string> groups, uint64_t light) {
 void Session::find_lights(std::string text) {
   const std::lock_guard lock(mutex_);
   sought_ = std::move(text);
-  summary_ = summarize_shot(shot_.shot, copy_, light_ids_, sought_);
+  summarize();
   announce();
 }
 
@@ -318,7 +324,13 @@ std::optional<Pick> Session::pick(uint32_t x, uint32_t y) {
   std::unique_lock lock(mutex_);
   const Shot shot = shot_.shot;
   lock.unlock();
-  return picker_.pick(shot, x, y);
+  std::optional<Pick> pick = picker_.pick(shot, x, y);
+  lock.lock();
+  if (pick && pick->is_emitter && glowing_.insert(pick->object).second) {
+    summarize();
+    announce();
+  }
+  return pick;
 }
 
 // The changes are rescued before the wait for the farm, and the page can make no more meanwhile.
@@ -345,7 +357,7 @@ void Session::adopt(WorkingCopy copy) {
   shot_ = std::move(next);
   light_ids_.follow(copy_.lights_in(copy), shot_.shot.lights.size());
   copy_ = std::move(copy);
-  summary_ = summarize_shot(shot_.shot, copy_, light_ids_, sought_);
+  summarize();
   is_unsaved_ = text != saved_.text();
   render();
 }
@@ -361,10 +373,15 @@ void Session::adopt_text(const std::string& text) {
   adopt_undoably(WorkingCopy(text, read_(text)), "");
 }
 
+void Session::summarize() {
+  summary_ = summarize_shot(shot_.shot, copy_, light_ids_, glowing_, sought_);
+}
+
 void Session::render() {
   Edit edit{++edit_, shot_, region_};
   if (!light_ids_.has(soloed_light_)) soloed_light_ = 0;
   if (soloed_light_ != 0) darken_all_but_light(light_ids_.index_of(soloed_light_), edit.whole.shot);
+  if (!soloed_emitter_.empty()) darken_all_but_emitter(soloed_emitter_, edit.whole.shot);
   screen_.prepare(edit);
   previewer_.render(std::move(edit));
   progress_ = {{"job", 0}, {"done", 0}, {"is_over", false}, {"trouble", ""}};

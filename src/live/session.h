@@ -28,6 +28,7 @@ class Session {
     // Like `read_shot`, but without what the command's options change.
     std::function<LoadedShot(std::string_view text)> read_final;
     std::string final_name;
+    std::set<std::string> glowing;  // The objects that are known to glow.
   };
 
   // A picture, and all that is needed to develop it without holding the session up.
@@ -61,8 +62,8 @@ class Session {
   void undo();
   void revert();
   void set_region(std::optional<PixelRect> region);
-  // Shows only these groups, or only the light with this id, or all if there are neither.
-  void solo(std::set<std::string> groups, uint64_t light);
+  // Shows only these groups, or the light with this id, or this object's glow; or else all.
+  void solo(std::set<std::string> groups, uint64_t light, std::string emitter);
   // Lists only the lights whose labels have this text.
   void find_lights(std::string text);
   void add_light(const std::string& type, Vec3d target);
@@ -91,6 +92,7 @@ class Session {
   void adopt(WorkingCopy copy);
   void adopt_undoably(WorkingCopy copy, const std::string& gesture);
   void adopt_text(const std::string& text);
+  void summarize();
   void render();
   void read_file_if_saved();
   void warn_of(std::string notice);
@@ -126,7 +128,9 @@ class Session {
   std::string sought_;
   nlohmann::json summary_;
   uint64_t soloed_light_ = 0;
-  nlohmann::json final_;  // The last that was submitted.
+  std::string soloed_emitter_;
+  std::set<std::string> glowing_ = options_.glowing;  // A pick may find more.
+  nlohmann::json final_;                              // The last that was submitted.
   bool is_unsaved_ = false;
   std::optional<PixelRect> region_;
   uint64_t edit_ = 0;

@@ -30,6 +30,17 @@ Json summarize_light(Light light, size_t index, const WorkingCopy& copy, const L
   return summary;
 }
 
+Json summarize_emitter(const std::string& object, const EmitterSetting& setting) {
+  const Rgb tint = setting.tint.value();
+  return {{"type", "emitter"},
+          {"id", object},
+          {"label", object},
+          {"name", setting.name},
+          {"group", setting.group.value()},
+          {"gain", setting.gain.value()},
+          {"tint", {tint.r, tint.g, tint.b}}};
+}
+
 // A light goes by its name, and by its place in the list too unless no other has that name.
 std::vector<std::string> labels_of(const Shot& shot) {
   std::map<std::string_view, size_t> counts;
@@ -46,7 +57,7 @@ std::vector<std::string> labels_of(const Shot& shot) {
 }  // namespace
 
 Json summarize_shot(const Shot& shot, const WorkingCopy& copy, const LightIds& ids,
-                    const std::string& sought) {
+                    const std::set<std::string>& glowing, const std::string& sought) {
   const std::vector<std::string> labels = labels_of(shot);
   std::map<std::string, Json> groups;
   const auto group_named = [&](std::string_view name) -> Json* {
@@ -69,6 +80,13 @@ Json summarize_shot(const Shot& shot, const WorkingCopy& copy, const LightIds& i
     if (listed.size() >= kMostLightsOfAGroup && ids.of(index) != ids.newest()) continue;
     listed.push_back(summarize_light(shot.lights[index], index, copy, ids));
     listed.back()["label"] = labels[index];
+  }
+  for (const auto& [object, setting] : settings_by_object(shot, glowing)) {
+    Json* group = group_named(LightGroups::name_of(setting));
+    if (group == nullptr || !boost::icontains(object, sought)) continue;
+    (*group)["count"] = (*group)["count"].get<size_t>() + 1;
+    if ((*group)["lights"].size() < kMostLightsOfAGroup || object == sought)
+      (*group)["lights"].push_back(summarize_emitter(object, setting));
   }
   for (const GroupSetting& setting : shot.groups) {
     if (Json* group = group_named(setting.name))

@@ -41,6 +41,7 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads, uint64_t tls_bytes) {
 uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
                                    uint64_t image_bytes) {
   uint64_t emitters = table_lights / 2;  // The index has their geometry already.
+  emitters += shot.emitters.size();
   uint64_t skies = 0;
   for (const Light& light : shot.lights) {
     const auto* sky = std::get_if<EnvironmentLight>(&light.source);

@@ -44,7 +44,8 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           },
           LightControls(shot, objects.visibility_of_shot_lights(), objects.receivers()),
           [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); },
-          {grid, scene->light_anchors(), shot.camera.position}, scene->light_motions()) {
+          {grid, scene->light_anchors(), shot.camera.position}, scene->light_motions(),
+          baked_glows(shot, scene->names().objects)) {
   check_material_names(shot, scene->names().materials);
 }
 

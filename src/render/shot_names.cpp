@@ -3,12 +3,13 @@
 #include <algorithm>
 
 #include "render/cast/object_rules.h"
+#include "scene/object_finder.h"
 
 namespace ferry {
 
 bool has_names(const Shot& shot) {
   const auto is_linked = [](const Light& light) { return light.illuminates || light.shadowed_by; };
-  return !shot.objects.empty() || !shot.materials.empty() ||
+  return !shot.objects.empty() || !shot.emitters.empty() || !shot.materials.empty() ||
          std::ranges::any_of(shot.lights, is_linked);
 }
 
@@ -16,6 +17,16 @@ void check_names(const Shot& shot, const SceneNames& names) {
   check_material_names(shot, names.materials);
   const MaterialOverrides materials(shot.materials, ColorConversion(shot));
   const ObjectRules rules(shot, names.objects, materials);
+  baked_glows(shot, names.objects);
+}
+
+BakedGlows baked_glows(const Shot& shot, const NameList& objects) {
+  ObjectFinder finder(objects);
+  const auto find = [&](const std::string& pattern) -> std::optional<std::vector<NameKey>> {
+    if (NamePattern(pattern).matches_everything()) return std::nullopt;
+    return finder.matches(pattern, "emitters");
+  };
+  return {shot.emitters, LightControls(shot), find};
 }
 
 void check_material_names(const Shot& shot, const NameList& materials) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "scene/scene_names.h"
+#include "shading/lights/baked_glows.h"
 #include "shading/shot/shot.h"
 
 namespace ferry {
@@ -11,5 +12,8 @@ bool has_names(const Shot& shot);
 // Both throw BadInput if the shot names something that the scene surely lacks.
 void check_names(const Shot& shot, const SceneNames& names);
 void check_material_names(const Shot& shot, const NameList& materials);
+
+// Finds the objects of the shot's `emitters`. It throws as `check_names` does.
+BakedGlows baked_glows(const Shot& shot, const NameList& objects);
 
 }  // namespace ferry

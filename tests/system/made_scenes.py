@@ -117,7 +117,7 @@ class Gltf:
         self.buffer = bytearray()
         self.images = []
 
-    def add(self, shape, material, *matrices, instanced=False):
+    def add(self, shape, material, *matrices, instanced=False, name=None):
         """More than one matrix makes instances; so does `instanced`, even for one."""
         arrays = {"POSITION": shape.positions, "TEXCOORD_0": shape.uvs, "NORMAL": shape.normals}
         arrays["TEXCOORD_1"] = shape.second_uvs
@@ -128,7 +128,7 @@ class Gltf:
         }
         mesh = self._append("meshes", {"primitives": [primitive]})
         for matrix in matrices or [numpy.eye(4)]:
-            node = {"mesh": mesh, "matrix": matrix.T.ravel().tolist()}
+            node = {"mesh": mesh, "matrix": matrix.T.ravel().tolist()} | ({"name": name} if name else {})
             if instanced:
                 attributes = {"TRANSLATION": self._accessor(numpy.zeros((1, 3)), "<f4")}
                 node["extensions"] = {"EXT_mesh_gpu_instancing": {"attributes": attributes}}

@@ -147,6 +147,10 @@ class RandomScene:
             shadowed_by=self.patterns(),
         )
 
+    def emitter(self):
+        values = {"gain": self.one_of(0, 0.3, 1e4), "tint": self.color(), "group": self.one_of("", "key", "glow")}
+        return {"name": self.one_of("*", *self.names)} | self.some_of(0.6, **values)
+
     def override(self):
         shares = "metalness roughness specular_weight transmission_weight coat_weight coat_roughness sheen_roughness"
         values = {key: self.share() for key in shares.split()}

@@ -8,8 +8,10 @@
 #include "cli/options/finishing_options.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
+#include "client/farm_blob_source.h"
 #include "import/bake_files.h"
 #include "import/shot_files.h"
+#include "live/glowing_objects.h"
 #include "live/live_server.h"
 
 namespace ferry {
@@ -59,6 +61,7 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
   // With another name than `ferry submit` would give it, --supersede does not take it for a try.
   const std::string label = ChosenShot{.name = file, .is_from_file = true}.label();
   order.set_shot_name(label + " (live)");
+  FarmClient farm = options.farm.connect();
   return {file,
           std::bind_front(read, std::cref(options.shot)),
           [files] { return files->poll(); },
@@ -68,7 +71,8 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
           scene.names.objects,
           options.finishing.view(),
           [read, file](std::string_view text) { return read(ShotOptions(file), text); },
-          label};
+          label,
+          sampled_emitters(*FarmBlobSource(farm, scene.index).index())};
 }
 
 [[noreturn]] void serve(Session& session, LiveServer& server, const std::filesystem::path& file) {

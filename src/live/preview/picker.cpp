@@ -57,7 +57,8 @@ std::optional<Pick> Picker::pick(const Shot& shot, uint32_t x, uint32_t y) {
   return Pick{probe.camera.position + to_double(ray.origin) +
                   to_double(ray.direction) * double{value("depth.Z")},
               {value("normal.X"), value("normal.Y"), value("normal.Z")},
-              names_.contains(object) ? names_.at(object) : fmt::format("{:08x}", object)};
+              names_.contains(object) ? names_.at(object) : fmt::format("{:08x}", object),
+              names_.contains(object) && value("R") + value("G") + value("B") > 0};
 }
 
 }  // namespace ferry

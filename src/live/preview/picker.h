@@ -10,6 +10,7 @@ struct Pick {
   Vec3d position;
   Vec3d normal;        // It faces the camera.
   std::string object;  // Its name, or its Cryptomatte id if the scene's list of names lacks it.
+  bool is_emitter;     // It glows there as it was baked, and has a name to go by.
 };
 
 // Finds what is under the pointer with a job of a single ray, so that the pictures need no extra

@@ -75,10 +75,8 @@ Rgb sum_at(const std::vector<Layer>& layers, size_t pixel) {
 
 Mix mix_of(const Shot& shot) {
   const auto exposure = static_cast<float>(shot.camera.exposure);
-  Mix mix = {{std::string(LightGroups::kDefault), Rgb::gray(exposure)}};
-  for (const Light& light : shot.lights) {
-    if (!light.group.empty()) mix.try_emplace(light.group, Rgb::gray(exposure));
-  }
+  Mix mix;
+  for (const std::string_view group : group_names(shot)) mix.emplace(group, Rgb::gray(exposure));
   for (const GroupSetting& group : shot.groups)
     mix[group.name] = group.tint * (group.gain * exposure);
   return mix;

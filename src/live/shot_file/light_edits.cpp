@@ -82,7 +82,8 @@ std::string without_light(std::string text, const Shot& shot, size_t index,
   Json document = parse_json_text(text);
   // A shot may not have a setting for a group that has no light.
   if (light.group != "default" &&
-      std::ranges::count(shot.lights, light.group, &Light::group) == 1) {
+      std::ranges::count(shot.lights, light.group, &Light::group) == 1 &&
+      std::ranges::count(shot.emitters, light.group, &EmitterSetting::group) == 0) {
     while (const auto setting = index_of_name(member(document, "groups"), light.group))
       document["groups"].erase(*setting);
   }

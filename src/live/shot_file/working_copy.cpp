@@ -8,6 +8,7 @@
 #include "live/shot_file/json_text.h"
 #include "live/shot_file/light_edits.h"
 #include "live/shot_file/shot_document.h"
+#include "shading/lights/light_groups.h"
 #include "shading/shot/keyframes.h"
 #include "shading/shot/shot_json.h"
 
@@ -18,7 +19,9 @@ using Json = nlohmann::json;
 using Path = Json::json_pointer;
 
 // What the page can change.
-constexpr std::array kParts{"camera", "lights", "groups"};
+constexpr std::array kParts{"camera", "lights", "emitters", "groups"};
+// Those that are lists whose items it knows by their names.
+constexpr std::array kNamedParts{"emitters", "groups"};
 // Where a base's document has the file's `lights`, if those are changes by name and not a list.
 constexpr const char* kByName = "lights by name";
 
@@ -43,7 +46,8 @@ bool is_valid(const std::string& text, const WorkingCopy::Read& read) try {
 
 void check_values(const Json& values) {
   if (!values.is_object() && !values.is_null()) throw BadInput("a change must be an object");
-  for (const Json& value : values) {
+  for (const auto& [key, value] : values.items()) {
+    if (key == "group" && value.is_string()) continue;
     const bool is_plain = value.is_array() ? std::ranges::all_of(value, &Json::is_number)
                                            : value.is_primitive() && !value.is_string();
     if (!is_plain) throw BadInput("a change may set only numbers, lists of them, true and false");
@@ -83,16 +87,40 @@ void set_values(std::string& text, const Json& document, const Path& object, con
   }
 }
 
-void set_groups(std::string& text, const Json& document, const Json& changes) {
-  const Path list = at_first_key(document, Path("/groups"));
+void set_named_items(std::string& text, const Json& document, const char* part,
+                     const Json& changes) {
+  const Path list = at_first_key(document, Path() / part);
   size_t count = document[list].size();
-  for (const auto& group : changes.items()) {
-    std::optional<size_t> index = index_of_name(document[list], group.key());
+  for (const auto& item : changes.items()) {
+    std::optional<size_t> index = index_of_name(document[list], item.key());
     if (!index) {
       index = count++;
-      set_json_text(text, list / *index, to_json_text({{"name", group.key()}}));
+      set_json_text(text, list / *index, to_json_text({{"name", item.key()}}));
     }
-    set_values(text, document, list / *index, group.value());
+    set_values(text, document, list / *index, item.value());
+  }
+}
+
+// As `take_back`, for each item that `changes` names in one of kNamedParts.
+void take_back_named_items(Json& document, const Json& file, const char* part,
+                           const Json& changes) {
+  const auto list = [&](const Json& of) { return at_first_key(of, Path() / part); };
+  for (const auto& change : changes.items()) {
+    const auto path_in = [&](const Json& of) -> std::optional<Path> {
+      const std::optional<size_t> index = index_of_name(of[list(of)], change.key());
+      if (!index) return std::nullopt;
+      return at_first_key(of, list(of) / *index);
+    };
+    const Json plain = {{"name", change.key()}};
+    const std::optional<Path> stated = path_in(file);
+    const std::optional<Path> own = path_in(document);
+    Json setting = own ? document[*own] : plain;
+    take_back(setting, stated ? file[*stated] : plain, change.value());
+    if (own) {
+      document[*own] = setting;
+    } else if (setting != plain) {
+      document[list(document)].push_back(setting);
+    }
   }
 }
 
@@ -128,7 +156,9 @@ WorkingCopy::WorkingCopy(std::string text, const Shot& shot) {
   const auto text_of_part = [&](const std::string& key) -> std::string {
     if (key == "camera") return "{}";
     if (key == "lights") return listed_lights(shot, member(base.document, kByName));
-    return std::string(json_text_at(shot_to_json({.groups = shot.groups}), Path() / key));
+    if (key == "emitters" && shot.emitters.empty()) return "[]";
+    return std::string(json_text_at(
+        shot_to_json({.groups = shot.groups, .emitters = shot.emitters}), Path() / key));
   };
   for (const std::string key : kParts) {
     if (base.document.contains(key)) continue;
@@ -145,8 +175,8 @@ void WorkingCopy::change(const Json& patch) {
       check_values(items);
       continue;
     }
-    if ((part != "lights" && part != "groups") || !(items.is_object() || items.is_null()))
-      throw BadInput("the page may change only the camera, lights and groups");
+    if (std::ranges::count(kParts, part) == 0 || !(items.is_object() || items.is_null()))
+      throw BadInput("the page may change only the camera, lights, emitters and groups");
     for (const auto& [item, values] : items.items()) {
       check_values(values);
       const size_t index = std::strtoul(item.c_str(), nullptr, 10);
@@ -204,12 +234,14 @@ void WorkingCopy::drop_changes_that_conflict(const Json& before, const Json& aft
     light.value() =
         without_conflicts(light.value(), before["lights"][*then], after["lights"][*now]);
   }
-  for (const auto& group : changes_["groups"].items()) {
-    const auto setting = [&](const Json& document) {
-      const std::optional<size_t> index = index_of_name(document["groups"], group.key());
-      return index ? document["groups"][*index] : Json();
-    };
-    group.value() = without_conflicts(group.value(), setting(before), setting(after));
+  for (const char* part : kNamedParts) {
+    for (const auto& item : changes_[part].items()) {
+      const auto setting = [&](const Json& document) {
+        const std::optional<size_t> index = index_of_name(document[part], item.key());
+        return index ? document[part][*index] : Json();
+      };
+      item.value() = without_conflicts(item.value(), setting(before), setting(after));
+    }
   }
   drop_empty_objects(changes_);
 }
@@ -228,9 +260,14 @@ bool WorkingCopy::carry_changes_to(const std::string& text, const Read& read) {
       has_kept_all = false;
     }
   }
+  std::set<std::string_view> groups = group_names(shot);
+  for (const auto& emitter : member(changes_, "emitters").items()) {
+    next.changes_["emitters"][emitter.key()] = emitter.value();
+    if (const Json& group = member(emitter.value(), "group"); group.is_string())
+      groups.insert(group.get_ref<const std::string&>());
+  }
   for (const auto& group : member(changes_, "groups").items()) {
-    const auto is_in_it = [&](const Light& light) { return light.group == group.key(); };
-    if (group.key() == "default" || std::ranges::any_of(shot.lights, is_in_it)) {
+    if (groups.contains(group.key())) {
       next.changes_["groups"][group.key()] = group.value();
     } else {
       has_kept_all = false;
@@ -257,7 +294,7 @@ void WorkingCopy::keep_changes_that_pass(const Read& read) {
     }
   };
   if (wanted.contains("camera")) try_each(Path("/camera"));
-  for (const std::string part : {"lights", "groups"}) {
+  for (const std::string part : {"lights", "emitters", "groups"}) {
     for (const auto& item : member(wanted, part).items()) try_each(Path() / part / item.key());
   }
 }
@@ -281,21 +318,8 @@ void WorkingCopy::take_back_to(const WorkingCopy& saved, const Json& patch) {
                 file[item(file, "lights", *place)], light.value());
     }
   }
-  for (const auto& group : member(patch, "groups").items()) {
-    const auto index_in = [&](const Json& document) {
-      return index_of_name(document[at_first_key(document, Path("/groups"))], group.key());
-    };
-    const Json plain = {{"name", group.key()}};
-    const std::optional<size_t> stated = index_in(file);
-    const std::optional<size_t> own = index_in(base.document);
-    Json setting = own ? base.document[item(base.document, "groups", *own)] : plain;
-    take_back(setting, stated ? file[item(file, "groups", *stated)] : plain, group.value());
-    if (own) {
-      base.document[item(base.document, "groups", *own)] = setting;
-    } else if (setting != plain) {
-      base.document[at_first_key(base.document, Path("/groups"))].push_back(setting);
-    }
-  }
+  for (const char* part : kNamedParts)
+    take_back_named_items(base.document, file, part, member(patch, part));
   if (base.document == base_->document) return;
 
   std::erase_if(base.inherited, [&](const auto& part) {
@@ -335,7 +359,8 @@ std::string WorkingCopy::text() const {
     for (const auto& light : lights.items())
       set_values(text, document, Path("/lights") / light.key(), light.value());
   }
-  set_groups(text, document, member(changes_, "groups"));
+  for (const char* part : kNamedParts)
+    set_named_items(text, document, part, member(changes_, part));
   return text;
 }
 

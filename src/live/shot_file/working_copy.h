@@ -13,11 +13,11 @@ namespace ferry {
 // The text of a shot file, and the changes that the page has made to it and not yet saved. It is
 // cheap to copy, so undoing and snapshots keep whole ones.
 //
-// Changes are a JSON merge patch, with lights by their index and groups by their name:
+// Changes are a JSON merge patch, with lights by their index and emitters and groups by name:
 //
 //     {"camera": {"fov": 30}, "lights": {"2": {"exposure": 1}}, "groups": {"sun": {"gain": 0.5}}}
 //
-// A null takes a change back. No value may be a string, so the page cannot name a file.
+// A null takes a change back. Only a `group` may be a string, so the page cannot name a file.
 class WorkingCopy {
  public:
   using Read = std::function<Shot(const std::string& text)>;
@@ -52,7 +52,7 @@ class WorkingCopy {
  private:
   struct Base {
     std::string text;
-    nlohmann::json document;  // It has a camera, lights and groups, even if the text has not.
+    nlohmann::json document;  // It has each part that can change, even if the text has not.
     std::map<std::string, std::string> inherited;  // The text of each of those that it had to add.
   };
 

@@ -19,7 +19,7 @@ export function listenForKeys(dialog, signal, bindings) {
     [h('dt', {}, legendOf(keys)), h('dd', {}, meaning)])));
   dialog.onclick = () => dialog.close();
   addEventListener('keydown', (event) => {
-    if (dialog.open || event.altKey || event.target.matches('input[type=search]')) return;
+    if (dialog.open || event.altKey || event.target.matches('input[type=search], input[type=text]')) return;
     const key = nameOf(event);
     const action = key === '?' ? () => dialog.showModal() :
         bindings.find(([keys]) => keys.includes(key))?.[2];

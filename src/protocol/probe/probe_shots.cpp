@@ -62,6 +62,7 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
        .visible_in_reflections = false},
       {.source = EnvironmentLight{kDim, sky}},
   };
+  shot.emitters = {{"*", 1.2f}, {"em*", 3, Rgb{0.5f, 1, 0.7f}, "key"}};
   shot.groups = {{"key", 1.5f, {1, 0.8f, 0.6f}}, {"default", 0.7f}};
   shot.objects = {{.name = "pl*", .visible = false},
                   {.name = "l?a*", .visible_to_camera = false},

@@ -3,13 +3,10 @@
 #include <set>
 
 #include "render/path/unfit_ray.h"
-#include "scene/name_pattern.h"
+#include "scene/object_finder.h"
 
 namespace ferry {
 namespace {
-
-// Keeps a shot from holding up a worker for more than about a second.
-constexpr uint64_t kMostComparisons = 1 << 24;
 
 LinkClass glass_at(const CountedLights& counted, size_t place) {
   return place == 0 ? counted.first_glass : counted.more_glass[place - 1];
@@ -20,7 +17,7 @@ LinkClass glass_at(const CountedLights& counted, size_t place) {
 // Changes the traits of the objects that each pattern matches, in the shot's order.
 class ObjectRules::Builder {
  public:
-  Builder(ObjectRules& rules, const NameList& objects) : rules_(rules), objects_(objects) {}
+  Builder(ObjectRules& rules, const NameList& objects) : rules_(rules), finder_(objects) {}
 
   void apply(const ObjectSetting& setting) {
     const auto change = [&](Traits& traits) {
@@ -34,7 +31,7 @@ class ObjectRules::Builder {
       }
     };
     if (NamePattern(setting.name).matches_everything()) {
-      spend(rules_.by_name_.size());
+      finder_.spend(rules_.by_name_.size());
       return for_all(change);
     }
     const std::span also(&kNameOfShotLights, parts_sight_from_shadow(setting) ? 0 : 1);
@@ -115,20 +112,9 @@ class ObjectRules::Builder {
     }
   }
 
-  // `also` are names that the pattern may match beside the scene's.
   std::vector<Traits*> matches(std::string_view text, std::string_view key,
                                std::span<const std::string_view> also) {
-    const NamePattern pattern(text);
-    std::vector<NameKey> found = in_scene(pattern, text, key);
-    for (const std::string_view name : also) {
-      if (pattern.matches(name)) found.push_back(name_key(name));
-    }
-    if (found.empty()) {
-      throw BadInput(
-          "\"{:.80}\" in \"{}\" matches no object of the scene; `ferry shot SCENE --objects` lists "
-          "them",
-          text, key);
-    }
+    const std::vector<NameKey> found = finder_.matches(text, key, also);
     std::vector<Traits*> all;
     all.reserve(found.size());
     for (const NameKey object : found)
@@ -136,40 +122,8 @@ class ObjectRules::Builder {
     return all;
   }
 
-  std::vector<NameKey> in_scene(const NamePattern& pattern, std::string_view text,
-                                std::string_view key) {
-    const std::string& prefix = pattern.prefix();
-    if (!pattern.has_wildcards()) {
-      if (prefix.empty() || !objects_.may_have(prefix)) return {};
-      return {name_key(prefix)};
-    }
-    if (objects_.may_omit(prefix)) {
-      throw BadInput(
-          "\"{:.80}\" in \"{}\" may match objects that the scene does not list by name, since it "
-          "lists "
-          "only the first {} names of up to {} bytes; give their whole names, which always work",
-          text, key, NameList::kMost, NameList::kLongest);
-    }
-    std::vector<NameKey> found;
-    const auto& names = objects_.all();
-    for (auto name = names.lower_bound(prefix); name != names.end() && name->starts_with(prefix);
-         ++name) {
-      spend(1);
-      if (pattern.matches(*name)) found.push_back(name_key(*name));
-    }
-    return found;
-  }
-
-  void spend(uint64_t comparisons) {
-    comparisons_ += comparisons;
-    if (comparisons_ > kMostComparisons)
-      throw BadInput(
-          "the shot has too many patterns with wildcards for a scene with so many objects");
-  }
-
   ObjectRules& rules_;
-  const NameList& objects_;
-  uint64_t comparisons_ = 0;
+  ObjectFinder finder_;
 };
 
 ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,

@@ -87,8 +87,9 @@ Hit LightMeeting::first_met(const PathRay& path, const Hit& in_scene) const {
                                                                                     : hit;
 }
 
-LightTraits LightMeeting::traits_of(const Hit& hit) const {
-  return hit.is_primitive() ? LightTraits{} : frame_.lights.traits_of(hit.primitive);
+LightTraits LightMeeting::traits_of(const Hit& hit, NameKey object) const {
+  return hit.is_primitive() ? frame_.lights.baked().traits(object)
+                            : frame_.lights.traits_of(hit.primitive);
 }
 
 void LightMeeting::clear() {
@@ -159,7 +160,7 @@ float LightMeeting::add_twin_rows(const Landing& landing, int lane, const Landin
       if (!texel) lacking_ |= 1U << lane;
       emission.radiance = frame_.colors.textured(emission.radiance, texel.value_or(Rgb{}));
     }
-    if (!is_black(emission.radiance)) twins_.push_back({lane, emission});
+    if (!is_black(emission.radiance)) twins_.push_back({lane, emission, origin.traits});
   }
   return widest;
 }

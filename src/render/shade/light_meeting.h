@@ -31,7 +31,7 @@ class LightMeeting {
   // Gives the landing the light that comes before its hit, or lies on it.
   void meet_shot_lights(Landing& landing) const;
   // Of what a hit emits.
-  LightTraits traits_of(const Hit& hit) const;
+  LightTraits traits_of(const Hit& hit, NameKey object) const;
 
   // Begins a packet. The next two add to its twins.
   void clear();

@@ -313,10 +313,14 @@ void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& brick
 
   // No light sampling finds a glow, so it is the path's alone, and none of its fork's.
   if (const Mask glowing = packet.live && !is_black(collisions.emission); any(glowing)) {
-    const WideRgb light = weighted_emission(frame_, packet, {collisions.emission});
+    const BakedGlows& baked = frame_.lights.baked();
+    const WideRgb glow = gather([&](int lane) {
+      return baked.emission(in_lane(collisions.emission, lane), collisions.objects[lane]);
+    });
+    const WideRgb light = weighted_emission(frame_, packet, {glow});
     for (const int lane : glowing) {
       if (packet.paths[lane]->role == PathRay::Role::kPath)
-        add_emission(packet, lane, in_lane(light, lane), {});
+        add_emission(packet, lane, in_lane(light, lane), baked.traits(collisions.objects[lane]));
     }
   }
   for (const int lane : stopped&& packet.live&& packet.bounce == 0) {
@@ -389,7 +393,7 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
     const WideRgb light = weighted_emission(frame_, packet, emission) * glow;
     for (const int lane : emitting)
       add_emission(packet, lane, in_lane(light, lane),
-                   meeting_.traits_of(packet.landings[lane]->hit));
+                   meeting_.traits_of(packet.landings[lane]->hit, objects[lane]));
   }
   for (const auto& [lane, seen, traits] : meeting_.twins()) {
     const WideRgb light = weighted_emission(frame_, packet, {widen(seen.radiance), seen.pdf});

@@ -116,7 +116,7 @@ Emission seen_glow(const Frame& frame, const PathRay& path, float distance, cons
                                        : path.role == PathRay::Role::kDirect;
     if (is_left_to_others) return {};
   }
-  return {frame.lights.baked_emission(glow.emission),
+  return {frame.lights.baked().emission(glow.emission, glow.object),
           is_spread ? frame.lights.triangle_pdf(frame.receiver_of(path), path.ray.direction,
                                                 path.behind + distance, glow.id)
                     : 0};
@@ -159,6 +159,7 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
         if (clearance > 0 && path.kind() != RayKind::kSpread) return;
         TwinEmitter& twin = twins.emplace_back();
         twin.clearance = clearance;
+        twin.origin.traits = frame.lights.baked().traits(row.object);
         twin.emission = seen_glow(frame, path, hit.distance, {row.id, row.object, row.emission});
         if (row.texture.texture == 0) return;
         twin.origin.texture = &frame.lights.texture_of(row.id);

@@ -94,14 +94,13 @@ class LightControls {
   LightTraits traits(const Light& light) const;
   bool hides_area_lights() const { return areas_.is_hidden; }
   const std::shared_ptr<const LinkTable>& receiver_table() const { return receiver_table_; }
-  // Multiplies what baked surfaces emit, since they are in the default group.
-  Rgb baked_factor() const { return factor_of(LightGroups::kDefault); }
+  const LightGroups& groups() const { return groups_; }
+  // Its gain times its tint.
+  Rgb factor_of(std::string_view group) const;
   // Lights are clipped to it.
   ColorSpace gamut() const { return gamut_; }
 
  private:
-  Rgb factor_of(std::string_view group) const;
-
   AreaLightVisibility areas_;
   bool takes_acescg_;  // Its colours are in ACEScg as they are stated, and nothing converts them.
   ColorSpace gamut_;

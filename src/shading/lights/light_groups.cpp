@@ -12,23 +12,28 @@ bool LightGroups::is_a_name(std::string_view text) {
 
 LightGroups::LightGroups(const Shot& shot) {
   if (!shot.aovs.light_groups) return;
-  for (const Light& light : shot.lights) {
-    if (light.group.empty() || std::ranges::count(names_, light.group) > 0) continue;
-    names_.push_back(light.group);
-    if (names_.size() > kMost) break;
+  for (const std::string_view name : group_names(shot)) {
+    if (name != kDefault && names_.size() <= kMost) names_.emplace_back(name);
   }
-  std::sort(names_.begin() + 1, names_.end());
 }
 
-LightGroup LightGroups::of(const Light& light) const {
-  const auto found = std::ranges::find(names_, light.group);
+LightGroup LightGroups::of(std::string_view name) const {
+  const auto found = std::ranges::find(names_, name);
   return found == names_.end() ? 0 : static_cast<LightGroup>(found - names_.begin());
+}
+
+std::set<std::string_view> group_names(const Shot& shot) {
+  std::set<std::string_view> names = {LightGroups::kDefault};
+  for (const Light& light : shot.lights) names.insert(LightGroups::name_of(light));
+  for (const EmitterSetting& emitter : shot.emitters) names.insert(LightGroups::name_of(emitter));
+  return names;
 }
 
 Shot bare_shot(const Shot& shot) {
   Shot bare = shot;
   bare.materials.clear();
   bare.groups.clear();
+  bare.emitters.clear();
   bare.objects.clear();
   bare.lights.clear();
   const LightGroups groups(shot);

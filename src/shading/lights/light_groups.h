@@ -1,10 +1,12 @@
 #pragma once
 
+#include <set>
+
 #include "shading/shot/shot.h"
 
 namespace ferry {
 
-// A place among a shot's groups. Zero is the default, which also has all that was baked to glow.
+// A place among a shot's groups. Zero is the default.
 using LightGroup = uint8_t;
 
 // The groups whose light a shot's film keeps apart. Unless it asks for that, there is only the
@@ -18,6 +20,9 @@ class LightGroups {
   static std::string_view name_of(const Light& light) {
     return light.group.empty() ? kDefault : std::string_view(light.group);
   }
+  static std::string_view name_of(const EmitterSetting& emitter) {
+    return emitter.group && !emitter.group->empty() ? std::string_view(*emitter.group) : kDefault;
+  }
 
   LightGroups() = default;
   // Stops at one more than `kMost`.
@@ -25,11 +30,15 @@ class LightGroups {
 
   // "default", and then the others in order.
   const std::vector<std::string>& names() const { return names_; }
-  LightGroup of(const Light& light) const;
+  LightGroup of(std::string_view name) const;
+  LightGroup of(const Light& light) const { return of(light.group); }
 
  private:
   std::vector<std::string> names_ = {std::string(kDefault)};
 };
+
+// Those that its lights and emitters name, and the default, whether or not the film parts them.
+std::set<std::string_view> group_names(const Shot& shot);
 
 // All of a shot that shapes its image's header and channels, and none of its bulk. One dark lamp
 // stands for each group of lights.

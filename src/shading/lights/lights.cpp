@@ -123,7 +123,8 @@ LightTree::Choices Lights::choose_in(LinkSet tree, Mask lanes, const Odds& odds,
   });
   choices.found =
       choices.found && gather([&](int lane) {
-        return !links_->lacking(unlinked[lane]).has(traits_of(choices.emitter[lane]).receivers);
+        return choices.found[lane] &&
+               !links_->lacking(unlinked[lane]).has(traits_of(choices.emitter[lane]).receivers);
       });
   return choices;
 }
@@ -131,14 +132,13 @@ LightTree::Choices Lights::choose_in(LinkSet tree, Mask lanes, const Odds& odds,
 Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
                Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls,
                const RowFilter& keeps_row, const LightAnchors& anchors,
-               std::span<const RowMotion> row_motions)
+               std::span<const RowMotion> row_motions, BakedGlows baked)
     : areas_(shot_lights, controls, scene_origin, anchors.grid, files_, load_image),
       table_(table),
       row_anchors_(anchors.of_rows),
       moving_rows_(table, row_anchors_, row_motions),
       focus_(anchors.grid.anchor_of(anchors.camera - scene_origin)),
-      baked_factor_(controls.baked_factor()),
-      gamut_(controls.gamut()),
+      baked_(std::move(baked)),
       links_(controls.receiver_table()),
       move_(!moving_rows_.empty()) {
   // Returns the anchor of the next lamp, in the shot's coordinates.
@@ -205,7 +205,8 @@ EmitterBounds Lights::bounds_of_row(uint32_t row) const {
   EmitterBounds bounds = moving_rows_.moves(row)
                              ? moving_rows_.bounds(row)
                              : EmitterTriangle{light.corners}.bounds(light.both_sides != 0);
-  bounds.intensity *= double{average(baked_emission(light.emission))} * light.mean_texture;
+  bounds.intensity *=
+      double{average(baked_.emission(light.emission, light.object))} * light.mean_texture;
   // A damaged row is left to BSDF rays.
   const float reach = max_component(max(-bounds.box.lower, bounds.box.upper));
   const bool is_sound = bounds.intensity > 0 && std::isfinite(bounds.intensity) &&
@@ -412,8 +413,9 @@ LightSamples Lights::sample_rows(Mask lanes, Words rows, const Receivers& receiv
     origins[lane].texture = &row.texture;
     origins[lane].uv = interpolate(row.uvs, to_float(barycentric_weights(ray, *corners[lane])));
   }
-  return {points.direction, points.distance,
-          gather([&](int lane) { return baked_emission(table_[rows[lane]].emission); }),
+  return {points.direction, points.distance, gather([&](int lane) {
+            return baked_.emission(table_[rows[lane]].emission, table_[rows[lane]].object);
+          }),
           points.pdf};
 }
 
@@ -447,7 +449,8 @@ AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction, const Ar
 
 LightTraits Lights::traits_of(uint32_t emitter) const {
   if (emitter < first_lamp()) return areas_.traits(emitter);
-  return emitter < first_row() ? lamp_traits_[emitter - first_lamp()] : LightTraits{};
+  if (emitter < first_row()) return lamp_traits_[emitter - first_lamp()];
+  return baked_.traits(table_[emitter - first_row()].object);
 }
 
 const LightCourse* Lights::course_of(uint32_t emitter) const {
@@ -494,7 +497,7 @@ size_t Lights::resident_bytes() const {
   size_t bytes =
       areas_.resident_bytes() + allocated_bytes(lamps_, lamp_traits_, lamp_anchors_, infinite_);
   for (const auto& entry : skies_) bytes += allocated_bytes(entry.second->texels);
-  bytes += files_.resident_bytes();
+  bytes += files_.resident_bytes() + baked_.resident_bytes();
   for (const Lamp& lamp : lamps_) bytes += lamp.resident_bytes();
   for (const Tree& one : trees_)
     bytes += sizeof(one) + one.tree.resident_bytes() + allocated_bytes(one.emitters);

@@ -7,6 +7,7 @@
 #include <span>
 
 #include "shading/lights/area_lights.h"
+#include "shading/lights/baked_glows.h"
 #include "shading/lights/emissive_triangle.h"
 #include "shading/lights/infinite_light.h"
 #include "shading/lights/lamp.h"
@@ -43,7 +44,7 @@ class Lights {
   Lights(std::span<const Light> shot_lights, std::span<const EmissiveTriangle> table,
          Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls = {},
          const RowFilter& keeps_row = {}, const LightAnchors& anchors = {},
-         std::span<const RowMotion> row_motions = {});
+         std::span<const RowMotion> row_motions = {}, BakedGlows baked = {});
   Lights(Lights&&) = delete;  // Its trees point back to it.
 
   // The choice of a light is worked out in floats about this point, which is near the camera. Far
@@ -95,8 +96,7 @@ class Lights {
   // Null unless it belongs to a light of the shot that moves.
   const LightCourse* course_of(uint32_t emitter) const;
 
-  // What a baked surface emits in this shot.
-  Rgb baked_emission(Rgb emission) const { return scaled_light(emission, baked_factor_, gamut_); }
+  const BakedGlows& baked() const { return baked_; }
   // For a ray that hit a baked triangle that emits. Zero if the table does not have it.
   float triangle_pdf(const Receiver& from, Vec3f direction, float distance, TriangleId id) const;
   bool has_row(TriangleId id) const {
@@ -190,8 +190,7 @@ class Lights {
   MovingRows moving_rows_;
   Vec3f focus_;
   float most_slack_ = 0;  // Of the table's rows.
-  Rgb baked_factor_;
-  ColorSpace gamut_;
+  BakedGlows baked_;
   std::shared_ptr<const LinkTable> links_;  // Of the sets of receivers.
   // A tree for each set of receivers, so that no sample goes to a light that passes its object by.
   // The first has all the emitters that are not linked, and those of the sets that need no tree.

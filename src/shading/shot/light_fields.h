@@ -131,6 +131,13 @@ void describe(Is<GroupSetting> auto& group, auto& field) {
   field("tint", group.tint, {0});
 }
 
+void describe(Is<EmitterSetting> auto& emitter, auto& field) {
+  field("name", emitter.name, required());
+  field("gain", emitter.gain, {0});
+  field("tint", emitter.tint, {0});
+  field("group", emitter.group, {});
+}
+
 void describe(Is<ObjectSetting> auto& object, auto& field) {
   field("name", object.name, required());
   field("visible", object.visible, {});

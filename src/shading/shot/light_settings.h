@@ -172,6 +172,23 @@ struct GroupSetting {
   Rgb tint = Rgb::gray(1);
 };
 
+// Each value that is given applies to the baked glow of the objects that match the name.
+struct EmitterSetting {
+  std::string name;
+  std::optional<float> gain;
+  std::optional<Rgb> tint;
+  std::optional<std::string> group;
+
+  // Takes the values that it lacks.
+  void fall_back_on(const EmitterSetting& earlier) {
+    if (!gain) gain = earlier.gain;
+    if (!tint) tint = earlier.tint;
+    if (!group) group = earlier.group;
+  }
+  friend bool operator==(const EmitterSetting&, const EmitterSetting&) = default;
+};
+inline constexpr size_t kMaxEmitterSettings = 1 << 16;
+
 // Each value that is given applies to the objects that match the name, which is a pattern.
 struct ObjectSetting {
   std::string name;

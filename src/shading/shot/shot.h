@@ -104,6 +104,7 @@ struct Shot {
   double source_shutter_open = 0;  // and from how many after the frame's own time.
   // The part of the time that the scene's, camera's and lights' keys span which the picture shows.
   std::array<double, 2> shutter_range{0, 1};
+  std::vector<EmitterSetting> emitters;
 
   Overscan overscan_in_use() const { return crop ? Overscan{} : overscan; }
   // The pixels to render. Inside Ferry they are counted from the top left of the overscan in use.

@@ -117,13 +117,19 @@ void check_relations(const LightKey& key, const Place& place) {
   if (!key.is_regular()) (place / "matrix").fail("must not mirror, or be singular or nearly so");
 }
 
+void check_group_name(std::string_view name, const Place& place) {
+  if (!LightGroups::is_a_name(name))
+    place.fail("must be at most {} letters, digits, '_' and '-'", LightGroups::kLongestName);
+}
+
+void check_relations(const EmitterSetting& emitter, const Place& place) {
+  check_group_name(LightGroups::name_of(emitter), place / "group");
+}
+
 void check_relations(const Light& light, const Place& place) {
   if (light.motion.size() > kMaxLightKeys)
     (place / "motion").fail("there may be at most {}", kMaxLightKeys);
-  if (!LightGroups::is_a_name(light.group)) {
-    (place / "group")
-        .fail("must be at most {} letters, digits, '_' and '-'", LightGroups::kLongestName);
-  }
+  check_group_name(light.group, place / "group");
   std::visit([&](const auto& source) { check_relations(source, place); }, light.source);
 }
 
@@ -150,8 +156,7 @@ void check_groups(const Shot& shot, const Place& place) {
   if (shot.groups.empty()) return;
   if (shot.groups.size() > kMaxGroupSettings)
     place.fail("there may be at most {}", kMaxGroupSettings);
-  std::set<std::string_view> names = {LightGroups::kDefault};
-  for (const Light& light : shot.lights) names.insert(LightGroups::name_of(light));
+  const std::set<std::string_view> names = group_names(shot);
   for (size_t i = 0; i < shot.groups.size(); ++i) {
     if (names.contains(shot.groups[i].name)) continue;
     place[i].fail("no light is in the group \"{:.48}\"; the groups are {:.400}",
@@ -185,6 +190,8 @@ void check_relations(const Shot& shot, const Place& place) {
     (place / "lights")
         .fail("there may be at most {} groups beside the default", LightGroups::kMost - 1);
   }
+  if (shot.emitters.size() > kMaxEmitterSettings)
+    (place / "emitters").fail("there may be at most {}", kMaxEmitterSettings);
   check_groups(shot, place / "groups");
   check_links(LinkSets(shot.lights, &Light::illuminates), "illuminates", place / "lights");
   check_links(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", place / "lights");
@@ -239,8 +246,9 @@ class Checker {
       for (size_t i = 0; i < value.size(); ++i) check(value[i], place[i], rule);
     } else if constexpr (Is<Value, CameraSettings> || Is<Value, CameraMotion> ||
                          Is<Value, CameraKey> || Is<Value, PixelFilter> || Is<Value, FogSettings> ||
-                         Is<Value, Light> || Is<Value, GroupSetting> || Is<Value, ObjectSetting> ||
-                         Is<Value, MaterialOverride> || Is<Value, LightKey>) {
+                         Is<Value, Light> || Is<Value, EmitterSetting> || Is<Value, GroupSetting> ||
+                         Is<Value, ObjectSetting> || Is<Value, MaterialOverride> ||
+                         Is<Value, LightKey>) {
       check_record(value, place);
     }
   }

@@ -61,6 +61,7 @@ void describe(Is<Shot> auto& shot, auto& field) {
   if (!std::is_const_v<std::remove_reference_t<decltype(shot)>> || shot.fog.density != 0)
     field("fog", shot.fog, {});
   field("lights", shot.lights, {});
+  unless_usual(field, "emitters", shot.emitters, {});
   field("groups", shot.groups, {});
   field("objects", shot.objects, {});
   field("materials", shot.materials, {});

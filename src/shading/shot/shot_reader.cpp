@@ -138,6 +138,7 @@ void read(const Json& json, const Place& place, FogSettings& fog);
 void read(const Json& json, const Place& place, LightKey& key);
 void read(const Json& json, const Place& place, Light& light);
 void read(const Json& json, const Place& place, GroupSetting& group);
+void read(const Json& json, const Place& place, EmitterSetting& emitter);
 void read(const Json& json, const Place& place, ObjectSetting& object);
 void read(const Json& json, const Place& place, MaterialOverride& material);
 
@@ -221,6 +222,10 @@ void read(const Json& json, const Place& place, MaterialOverride& material) {
 
 void read(const Json& json, const Place& place, GroupSetting& group) {
   read_record(json, place, group);
+}
+
+void read(const Json& json, const Place& place, EmitterSetting& emitter) {
+  read_record(json, place, emitter);
 }
 
 void read(const Json& json, const Place& place, ObjectSetting& object) {

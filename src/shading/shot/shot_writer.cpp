@@ -99,12 +99,17 @@ class Writer {
     write_object([&] { shot_fields::describe(group, *this); });
   }
 
+  void write(const EmitterSetting& emitter) {
+    write_object([&] { shot_fields::describe(emitter, *this); });
+  }
+
   void write(const ObjectSetting& object) {
     write_object([&] { shot_fields::describe(object, *this); });
   }
 
   void write(const std::vector<Light>& lights) { write_lines(lights); }
   void write(const std::vector<ObjectSetting>& objects) { write_lines(objects); }
+  void write(const std::vector<EmitterSetting>& emitters) { write_lines(emitters); }
   void write(const std::vector<GroupSetting>& groups) { write_lines(groups); }
   void write(const std::vector<MaterialOverride>& materials) { write_lines(materials); }
 

@@ -17,7 +17,7 @@ uint64_t terms_of_trails(const Frame& frame) {
   }
   // A row that is not sampled is nobody's twin.
   for (const EmissiveTriangle& row : frame.scene->lights()) {
-    const float glow = average(frame.lights.baked_emission(row.emission));
+    const float glow = average(frame.lights.baked().emission(row.emission, row.object));
     terms = hash_of(terms, uint64_t{glow > 0 && glow < kInfinity});
   }
   return terms;

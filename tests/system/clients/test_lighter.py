@@ -4,16 +4,25 @@ import json
 import os
 import signal
 
-from selenium.webdriver import ActionChains
+from selenium.webdriver import ActionChains, Keys
 
 from browser import Browser
 from harness import read_exr
 from live_session import Refusal
 from local_farm import wait_until
+from made_scenes import Gltf, lambert, rotate, scale, square, translate
 from test_live import SCENE, SHOT, LiveTest
 from test_web_page import ENDLESS, SMALL, PageTest
 
 VIEW = {key: value for key, value in json.loads(SHOT.split("\n", 1)[1]).items() if key != "lights"}
+
+
+def street():
+    """A wall between two signs."""
+    scene = Gltf().add(square(), lambert(0.5), scale(9))
+    for name, x, glow in (("neon*", -2.5, 1), ("wall", 0, 0), ("exit", 2.5, 1)):
+        scene.add(square(), lambert(0.5, glow), translate(x, 1.5, -1) @ rotate(90, 1, 0, 0), name=name)
+    return scene
 
 
 class Lights(LiveTest):
@@ -92,6 +101,40 @@ class Lights(LiveTest):
         # The scene's light has no name to go by.
         self.live.ask("delete", light=1)
         self.assertEqual([light["name"] for light in self.saved()["lights"]], ["point", "rectangle copy"])
+
+    def test_a_baked_emitter_is_found_soloed_dimmed_and_grouped(self):
+        self.set_up(scene=street(), flags=("--spp", 2))
+        browser = self.enterContext(Browser(self.folder))
+        browser.driver.get(self.live.url)
+        browser.await_frame()
+        ActionChains(browser.driver).send_keys("/NEON").perform()
+        wait_until(lambda: browser.texts(".item") == ["neon*emitter"], "the one emitter")
+        browser.find(".item").click()
+        browser.find("[aria-label='Emitter gain']").send_keys(Keys.HOME)
+        browser.await_text(".light output", "-8.0")
+        browser.find("#group").send_keys("signs\n")
+        browser.await_text(".name", "signs")
+        self.live.change(groups={"signs": {"gain": 64}})
+        neon = {"name": "neon\\*", "gain": 0.003906, "group": "signs"}
+        edit = self.edit_file(SHOT.replace('"spp": 4', '"spp": 3'))
+        self.assertEqual(self.live.await_state(lambda state: state["edit"] >= edit)["notice"], "")
+        self.assertEqual(self.saved()["emitters"], [neon])
+        self.assert_ends_as_the_file(edit, "--spp", 2)
+
+        browser.press("Solo")
+        self.live.await_state(lambda state: state["soloed_emitter"] == "neon*")
+        dimmed = [{"name": "*", "gain": 0}, neon | {"gain": 0.25}]
+        self.write("alone.json", json.dumps(VIEW | {"lights": [], "emitters": dimmed, "spp": 2}))
+        alone = read_exr(self.folder / self.reference("baked", "--shot", "alone.json")).rgb
+        self.assertAlmostEqual(self.last_picture().mean() / alone.mean(), 1, delta=0.001)
+        browser.press("Off")
+        browser.await_text(".light output", "off")
+        self.assertEqual(self.last_picture().max(), 0)
+        picks = [self.live.ask("pick", x=x, y=80) for x in (85, 200)]
+        self.assertEqual([(pick["object"], pick["is_emitter"]) for pick in picks], [("neon*", True), ("wall", False)])
+        with self.assertRaisesRegex(Refusal, "no emitter"):
+            self.live.ask("solo", emitter="wall")
+        self.assertEqual(browser.faults(), [])
 
     def test_it_tells_of_a_file_that_has_gone_and_of_a_farm_that_is_down(self):
         self.set_up()

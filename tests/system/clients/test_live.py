@@ -48,8 +48,8 @@ SHOT = """// A comment, which saving must keep.
 class LiveTest(FarmTest):
     def set_up(self, workers=2, shot=SHOT, flags=(), stderr=subprocess.DEVNULL, scene=SCENE, **options):
         self.start_farm(workers, **options)
-        self.write("room.pbrt", scene)
-        self.ferry("bake", "room.pbrt", "-o", "baked")
+        source = self.write("room.pbrt", scene) if isinstance(scene, str) else scene.write(self.folder)
+        self.ferry("bake", source, "-o", "baked")
         self.file = self.write("shots/shot.json", shot)
         arguments = ("baked", "--shot", "shots/shot.json", "--farm", self.farm.file, *flags)
         self.live = self.enterContext(

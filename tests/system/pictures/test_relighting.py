@@ -32,6 +32,7 @@ class Editor:
             "resolution": one_of((37, 35), (40, 35)),
             "spp": one_of(2, 4, 9),
             "crop": one_of(None, (5, 7, 34, 30)),
+            "emitters": [self.scene.emitter() for _ in range(one_of(0, 1, 3))],
             "source_shutter": one_of(0.5, 1),
             "source_shutter_open": one_of(0, -0.25),
             "shutter_range": one_of((0, 1), (0.2, 0.6)),

@@ -272,6 +272,17 @@ class Geometry(NetworkTest):
         nodes.append(shader("y", "ND_triplanarprojection_color3", "asset filez = @checks.png@", "float3 position <- q.out"))
         self.assert_picture(self.seen(showing("m", *nodes), square("s", 0, 0, bound("/m"), size=8), spp=1), 0.5, 0.5, 0.5)
 
+    def test_a_shot_dims_and_groups_a_computed_glow(self):
+        ramp = showing("m", shader("y", "ND_ramplr_color3", "color3f valuel = (1, 1, 1)", "color3f valuer = (3, 3, 3)"))
+        stage = self.stage(ramp, square("s", 0, 0, bound("/m"), size=8))
+        plain = self.render(stage, lights=[], spp=1)
+        change = {"name": "/s", "gain": 2, "tint": [1, 0.25, 0], "group": "sign"}
+        image = self.render(stage, lights=[], spp=1, emitters=[change], aovs=["light_groups"])
+        self.assertEqual(self.info(stage)["table_lights"], 0)
+        self.assertGreater(plain["G"].mean(), 0.9)
+        numpy.testing.assert_allclose(image.rgb, plain.rgb * (2, 0.5, 0), atol=1e-6)
+        numpy.testing.assert_array_equal(image["light_sign.G"], image["G"])
+
     def test_the_frame_and_the_time(self):
         both = shader("y", "ND_combine3_color3", "float in1 <- frame.out", "float in2 <- time.out")
         stage = self.row_of(showing("m0", shader("frame", "ND_frame_float"), shader("time", "ND_time_float"), both))

@@ -160,6 +160,14 @@ class Shots(VolumeTest):
         change = {"name": "*", "volume_density": 0, "volume_emission": [0, 0.5, 1]}
         self.assert_mean(self.picture(self.slab(), smoke("smoke", 1, 0, 1), lights=[], materials=[change]), (0, 0.5, 1))
 
+    def test_a_glow_obeys_its_group_and_its_own_gain(self):
+        prims, halved = (self.slab(), smoke("smoke", 0, 0, 1)), [{"name": "default", "gain": 0.5}]
+        self.assert_mean(self.picture(*prims, lights=[], groups=halved), 0.5)
+        fire = [{"name": "/slab", "tint": [1, 0.25, 0], "group": "fire"}]
+        image = self.picture(*prims, lights=[], groups=halved, emitters=fire, aovs=["light_groups"])
+        self.assert_mean(image, (1, 0.25, 0))
+        numpy.testing.assert_array_equal(image["light_fire.G"], image["G"])
+
     def test_holdouts_shadows_and_links(self):
         prims = self.slab(), smoke("smoke", 1), WALL
         shot = {"lights": SUN, "materials": MATTE}

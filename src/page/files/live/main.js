@@ -87,7 +87,8 @@ function update(fields) {
   redraw();
 }
 
-const hasSolo = () => session.state.solo.length > 0 || session.state.soloed_light > 0;
+const hasSolo = () =>
+  session.state.solo.length > 0 || session.state.soloed_light > 0 || session.state.soloed_emitter !== '';
 const soloNote = () => hasSolo() ? ', with all its lights: a solo is only for looking' : '';
 
 async function submitFinal() {

@@ -51,6 +51,9 @@ function slider(name, subject, key, {min, max, step, place, text, scale = (x) =>
   return [input(name, {type: 'range', min, max, step, title}, place, changes), h('output', {}, text)];
 }
 
+const tintInput = (name, subject, tint) =>
+  input(name, {type: 'color', title: 'Tint'}, hexOf(tint), (hex) => subject({tint: hex && colourOf(hex)}));
+
 const row = (label, ...controls) => h('label', {class: 'row'}, h('span', {class: 'dim'}, label), controls);
 
 // A slider in stops, for a key that is a factor.
@@ -71,8 +74,37 @@ function cameraControls({camera}, changes) {
           {min: 2, max: 140, step: 0.5, place: camera.fov, text: `${Math.round(camera.fov)}°`})));
 }
 
-export function toggleSoloOfLight({id}) {
-  act('solo', {light: session.state.soloed_light === id ? 0 : id});
+// An object that was baked to glow is listed as a light, whose id is its name.
+const kindOf = ({type}) => type === 'emitter' ? 'emitter' : 'light';
+const isSoloed = (light) => session.state[`soloed_${kindOf(light)}`] === light.id;
+
+export function toggleSoloOfLight(light) {
+  act('solo', isSoloed(light) ? {} : {[kindOf(light)]: light.id});
+}
+
+const soloButton = (light) => h('button',
+    {class: 'small', 'aria-pressed': String(isSoloed(light)), onclick: () => toggleSoloOfLight(light)}, 'Solo');
+
+function emitterControls(emitter, group, {changes, sought}, view) {
+  const subject = (keys) => ({emitters: {[emitter.name]: keys}});
+  // A shot may not have a setting for a group that has been emptied.
+  const leaving = group.count === 1 && sought === '' && group.name !== 'default' && {groups: {[group.name]: null}};
+  const regroup = ({target}) => {
+    view.opened.set(target.value || 'default', true);
+    change({...subject({group: target.value}), ...leaving});
+    target.blur();
+  };
+  const typed = document.activeElement.id === 'group' ? document.activeElement.value : emitter.group;
+  const changed = changes.emitters?.[emitter.name];
+  return h('div', {key: `controls-${emitter.id}`, class: 'light'},
+      row('Gain', slider('Emitter gain', subject, 'gain', inStops(emitter.gain, 8)),
+          tintInput('Emitter tint', subject, emitter.tint)),
+      row('Group', h('input', {id: 'group', type: 'text', placeholder: 'default', '.value': typed, onchange: regroup})),
+      h('div', {class: 'controls'}, soloButton(emitter),
+          h('button', {class: 'small', 'aria-pressed': String(emitter.gain === 0),
+            onclick: () => change(subject({gain: emitter.gain === 0 ? 1 : 0}))}, 'Off'),
+          Boolean(changed) && h('button',
+              {class: 'small', onclick: () => change({...subject(null), ...'group' in changed && leaving})}, 'Reset')));
 }
 
 // The light that the request makes becomes the chosen one.
@@ -99,8 +131,7 @@ function lightControls(light, changes, view, redraw) {
           light.index in (changes.lights ?? {}) &&
               h('button', {class: 'small', onclick: () => change(subject(null))}, 'Reset')),
       h('div', {class: 'controls'},
-          h('button', {class: 'small', 'aria-pressed': String(session.state.soloed_light === light.id),
-            onclick: () => toggleSoloOfLight(light)}, 'Solo'),
+          soloButton(light),
           h('button', {class: 'small', onclick: () => makeLight('copy', {light: light.id}, light.group, view, redraw)},
               'Duplicate'),
           h('button', {class: 'small', onclick: () => act('delete', {light: light.id})}, 'Delete')));
@@ -126,11 +157,12 @@ function groupControls(group, {solo, changes, sought}, view, redraw) {
     redraw();
   };
   const listed = (light) => [
-    h('button', {key: light.id, class: 'item', 'aria-pressed': String(light.id === view.lightId), onclick: () => {
+    h('button', {key: `${kindOf(light)} ${light.id}`, class: 'item', 'aria-pressed': String(light.id === view.lightId), onclick: () => {
       view.lightId = light.id === view.lightId ? null : light.id;
       redraw();
     }}, light.label, h('span', {class: 'dim'}, light.type)),
-    light.id === view.lightId && lightControls(light, changes, view, redraw),
+    light.id === view.lightId && (light.type === 'emitter' ?
+      emitterControls(light, group, {changes, sought}, view) : lightControls(light, changes, view, redraw)),
   ];
   const unlisted = group.count - group.lights.length;
   return h('div', {key: group.name, class: `group ${solo.length > 0 && !solo.includes(group.name) ? 'silent' : ''}`},
@@ -138,19 +170,23 @@ function groupControls(group, {solo, changes, sought}, view, redraw) {
           h('button', {class: 'name', 'aria-expanded': String(isOpen), disabled: group.count === 0,
             title: `${group.name}: ${group.count} of the shot’s lights`, onclick: toggleList}, group.name),
           slider(`Gain of ${group.name}`, subject, 'gain', inStops(group.gain)),
-          input(`Tint of ${group.name}`, {type: 'color', title: 'Tint'}, hexOf(group.tint),
-              (hex) => subject({tint: hex && colourOf(hex)})),
+          tintInput(`Tint of ${group.name}`, subject, group.tint),
           h('button', {class: 'small', title: `Solo ${group.name}`, 'aria-pressed': String(solo.includes(group.name)),
             onclick: ({shiftKey}) => (shiftKey ? toggleAmongSoloed : toggleSolo)(group.name)}, 'S')),
       h('div', {class: 'list'}, isOpen && [group.lights.map(listed),
         unlisted > 0 && h('p', {class: 'dim'}, `and ${unlisted.toLocaleString('en')} more, which can be found by name`)]));
 }
 
-function pickFacts({object, position, normal}, camera) {
+function pickFacts({object, position, normal, is_emitter: isEmitter}, camera, view) {
+  const choose = () => {
+    view.lightId = object;
+    act('find', {text: object});
+  };
   const copyable = (text, copied) => h('button',
       {class: 'copy', title: 'Copy', onclick: () => navigator.clipboard.writeText(copied)}, text);
   const list = (vector) => copyable(vector.join(', '), `[${vector.join(', ')}]`);
-  return h('section', {id: 'pick'}, h('h2', {}, 'Picked'), facts([
+  return h('section', {id: 'pick'}, h('h2', {}, 'Picked',
+      isEmitter && h('button', {class: 'small', onclick: choose}, 'Change its glow')), facts([
     ['Object', copyable(object, JSON.stringify(object))],
     ['Position', list(rounded(position, length(subtract(position, camera.position))))],
     ['Normal', list(normal.map((x) => Number(x.toFixed(2))))],
@@ -176,6 +212,6 @@ export function panel(state, view, redraw) {
     cameraControls(state.shot, state.changes),
     h('section', {id: 'mixer'}, h('h2', {}, 'Lights', lightTools(state, view, redraw)),
         state.shot.groups.map((group) => groupControls(group, state, view, redraw))),
-    Boolean(view.pick?.object) && pickFacts(view.pick, state.shot.camera),
+    Boolean(view.pick?.object) && pickFacts(view.pick, state.shot.camera, view),
   ];
 }

@@ -1,0 +1,41 @@
+#include "live/glowing_objects.h"
+
+#include <unordered_set>
+
+#include "scene/name_pattern.h"
+
+namespace ferry {
+
+std::set<std::string> sampled_emitters(const SceneIndex& scene) {
+  std::unordered_set<NameKey> keys;
+  for (const EmissiveTriangle& row : scene.lights()) keys.insert(row.object);
+  std::set<std::string> names;
+  for (const std::string& name : scene.names().objects.all()) {
+    if (!name.empty() && keys.contains(name_key(name))) names.insert(name);
+  }
+  return names;
+}
+
+std::map<std::string, EmitterSetting> settings_by_object(const Shot& shot,
+                                                         const std::set<std::string>& objects) {
+  std::map<std::string, EmitterSetting> settings;
+  for (const std::string& object : objects) settings.try_emplace(object);
+  for (const EmitterSetting& stated : shot.emitters) {
+    if (const NamePattern pattern(stated.name); !pattern.has_wildcards())
+      settings.try_emplace(pattern.prefix());
+  }
+  for (auto stated = shot.emitters.rbegin(); stated != shot.emitters.rend(); ++stated) {
+    const NamePattern pattern(stated->name);
+    for (auto one = settings.lower_bound(pattern.prefix());
+         one != settings.end() && one->first.starts_with(pattern.prefix()); ++one) {
+      if (pattern.matches(one->first)) one->second.fall_back_on(*stated);
+    }
+  }
+  for (auto& [object, setting] : settings) {
+    setting.name = NamePattern::escaped(object);
+    setting.fall_back_on({.gain = 1, .tint = Rgb::gray(1), .group = ""});
+  }
+  return settings;
+}
+
+}  // namespace ferry
