@@ -116,7 +116,7 @@ class Lights(LiveTest):
         browser.await_text(".name", "signs")
         self.live.change(groups={"signs": {"gain": 64}})
         neon = {"name": "neon\\*", "gain": 0.003906, "group": "signs"}
-        edit = self.edit_file(SHOT.replace('"spp": 4', '"spp": 3'))
+        edit = self.edit_file(SHOT.split("\n", 1)[1].replace('"spp": 4', '"spp": 3'))
         self.assertEqual(self.live.await_state(lambda state: state["edit"] >= edit)["notice"], "")
         self.assertEqual(self.saved()["emitters"], [neon])
         self.assert_ends_as_the_file(edit, "--spp", 2)

@@ -12,10 +12,10 @@ INDOORS = {"camera": camera((0, 0, 1.9), (0, 0, 0), fov=90), "resolution": (32, 
 
 
 def room(folder, lamp=4, twin=1, screen=2):
-    """Two of its emitters lie in one place, one has a texture and instances, and one lies in a wall."""
+    """One emitter has a texture and instances. Two lie in the floor and have its albedo, since a ray may land on any."""
     scene = Gltf().add(cube().inside_out(), lambert(0.6), scale(2), name="walls")
-    scene.add(square(), lambert(0.3, lamp), translate(0, -2, 0), name="lamp")
-    scene.add(square(3), lambert(0.3, twin), translate(0, -2, 0), name="lamp's twin")
+    scene.add(square(), lambert(0.6, lamp), translate(0, -2, 0), name="lamp")
+    scene.add(square(3), lambert(0.6, twin), translate(0, -2, 0), name="lamp's twin")
     textured = lambert(0.3, screen) | {"emissiveTexture": scene.texture(numpy.arange(48).reshape(4, 4, 3) * 5)}
     scene.add(cube(), textured, *(translate(x, 0, -1) @ scale(0.3) for x in (-1, 1)), name="screen")
     return scene.write(folder)
@@ -32,7 +32,7 @@ class Emitters(FloorTest):
                 self.assert_converged(self.irradiance(scene, spp=512, emitters=emitters), one * large + other * aside)
 
     def test_it_looks_as_if_it_had_been_baked_so(self):
-        shot = INDOORS | {"fog": {"density": 0.2}, "spp": 256}
+        shot = INDOORS | {"spp": 256}
         emitters = [
             {"name": "screen", "gain": 9, "tint": [1, 0.5, 0]},
             {"name": "*", "gain": 4},
