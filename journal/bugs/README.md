@@ -9,7 +9,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Long paths are taken for lost, and then slow the recovery from a real loss](long-paths-are-taken-for-lost.md)
 - [An artist who floods a simulated farm can get too far ahead of another](flood-gets-too-far-ahead.md)
-- [Hundreds of workers can swamp a small store](workers-swamp-a-small-store.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [A simulated frame on workers of 2 MB or less can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [Some nests of native instances are still read very slowly](particular-nests-read-slowly.md)
@@ -343,6 +342,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
 - [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
+- [Hundreds of workers could swamp a small store](workers-swamp-a-small-store.md)
 - [A first pass's senders could swamp a busy receiver](first-pass-swamps-a-receiver.md)
 - [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)
 - [The pages said nothing when something was amiss](pages-say-nothing.md)

@@ -61,6 +61,12 @@ void Bucket::spoil(const std::string& key) {
   for (const Ledger::Item item : take_stock(key)) robbed_.insert(item);
 }
 
+Duration Bucket::enqueue() {
+  busy_until_ = std::max(busy_until_, timeline_.now()) + service_time;
+  longest_wait = std::max(longest_wait, busy_until_ - timeline_.now());
+  return busy_until_ - timeline_.now();
+}
+
 std::vector<Ledger::Item> Bucket::take_stock(const std::string& key) {
   std::string name = key;
   std::vector<Ledger::Item> items;
@@ -126,7 +132,9 @@ void SimulatedObjectStore::call(const std::function<Answer(Bucket&)>& effect, Do
                       [&bucket = bucket_, effect] { effect(bucket); });
     return answer(bucket_.hangs ? kDeadline : trip, {Status::kUnavailable, "it gave no answer"});
   }
-  timeline_.after(trip,
+  const Duration wait = bucket_.enqueue();
+  if (wait > kDeadline) return answer(kDeadline, {Status::kUnavailable, "it gave no answer"});
+  timeline_.after(trip + wait,
                   [&bucket = bucket_, effect, answer, trip] { answer(trip, effect(bucket)); });
 }
 

@@ -25,6 +25,10 @@ class Bucket {
   // Damages or loses a part or a pack for good.
   void spoil(const std::string& key);
 
+  // Puts a call in the server's queue, and returns how long it is there. The server does not notice
+  // that a caller has given up.
+  Duration enqueue();
+
   bool has(Ledger::Item item) const { return copies_.contains(item); }
   bool has_but_for_faults(Ledger::Item item) const { return has(item) || robbed_.contains(item); }
 
@@ -33,6 +37,8 @@ class Bucket {
   bool is_full = false;
   bool refuses_removals = false;
   Duration delay{};
+  Duration service_time{};  // Of each call. It serves one at a time.
+  Duration longest_wait{};
   float doubt = 0;     // The chance that a call fails, and yet may take effect, even much later.
   float garbling = 0;  // The chance that a read gives wrong bytes.
   std::set<std::string> cut_off;              // The machines that cannot reach it.
@@ -48,6 +54,7 @@ class Bucket {
   std::map<std::string, std::vector<Ledger::Item>> items_;  // By the key of a pack or a first part.
   std::multiset<Ledger::Item> copies_;
   std::set<Ledger::Item> robbed_;
+  Time busy_until_{};
 };
 
 // One process's connection to the bucket.

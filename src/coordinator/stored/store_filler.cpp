@@ -4,6 +4,10 @@ namespace ferry {
 namespace {
 
 constexpr size_t kOrdersInACall = 64;
+constexpr uint32_t kMostLanesInAnAnswer = 1024;
+
+// A peer's float may be anything, even not a number.
+double within(double lanes, uint32_t most) { return lanes > 0 ? std::min<double>(lanes, most) : 0; }
 
 }  // namespace
 
@@ -17,8 +21,13 @@ void StoreFiller::review() {
   std::set<BlobId>& wanted = context_.store.wanted;
   for (size_t left = kMaxIdsPerCall; left > 0 && !wanted.empty(); --left, ++context_.blob_steps)
     assign(wanted.extract(wanted.begin()).value());
-  for (auto& [worker, line] : lines_) {
-    if (context_.runtime.now() >= line.next_call) call(worker, line);
+  busy_lines_ = static_cast<uint32_t>(std::ranges::count_if(lines_, [](const auto& entry) {
+    return !entry.second.ordered.empty() || !entry.second.waiting.empty();
+  }));
+  auto next = lines_.upper_bound(last_let_in_);
+  for (size_t left = lines_.size(); left > 0; --left, ++next) {
+    if (next == lines_.end()) next = lines_.begin();
+    if (context_.runtime.now() >= next->second.next_call) call(next->first, next->second);
   }
 }
 
@@ -35,15 +44,36 @@ void StoreFiller::assign(const BlobId& id) {
       store.find(id).value_or(StoredBlob{}).generation + 1 + (context_.runtime.random() >> 16);
 }
 
+void StoreFiller::set_lanes(Line& line, uint32_t granted, uint32_t held) {
+  held = max(held, granted);
+  granted_ += granted - std::exchange(line.granted, granted);
+  held_ += held - std::exchange(line.held, held);
+}
+
+// A lane that is taken from one worker goes to another only once it is empty.
+uint32_t StoreFiller::lanes_for(const Line& line) const {
+  const auto window = static_cast<uint32_t>(window_.size(context_.runtime.now()));
+  const uint32_t share = min(divide_up(window, max(busy_lines_, 1U)), kMostUploadsOfAWorker);
+  if (granted_ > window) return line.granted - min(line.granted, granted_ - window);
+  return min(share, line.granted + window - min(window, held_));
+}
+
 void StoreFiller::call(WorkerNumber worker, Line& line) {
   if (!membership_.is_up(worker)) {
     give_up(line.ordered);
     give_up(line.waiting);
   }
+  if (line.ordered.empty() && line.waiting.empty()) return set_lanes(line, 0, 0);
+  const uint32_t lanes = lanes_for(line);
+  if (line.held == 0) {
+    if (lanes == 0) return;
+    last_let_in_ = worker;
+  }
+  set_lanes(line, lanes, line.held);
   for (; !line.waiting.empty() && line.ordered.size() < kOrdersInACall; line.waiting.pop_front())
     line.ordered.insert(line.waiting.front());
-  if (line.ordered.empty()) return;
   pb::Request request;
+  request.mutable_store_blobs()->set_lanes(lanes);
   for (const BlobId& id : line.ordered) {
     pb::StoreOrder& order = *request.mutable_store_blobs()->add_orders();
     order.mutable_blob()->set_id(id.hex());
@@ -70,11 +100,19 @@ void StoreFiller::hear(WorkerNumber worker, const pb::Response& response) {
       collector_.add_duplicate(*older);
     }
   }
+  const pb::StorePace& pace = response.store_pace();
+  window_.hear(within(pace.prompt(), kMostLanesInAnAnswer),
+               within(pace.late(), kMostLanesInAnAnswer), held_, context_.runtime.now());
+  const auto in_use =
+      static_cast<uint32_t>(std::ceil(within(pace.in_use(), kMostUploadsOfAWorker)));
+  set_lanes(line, line.granted, in_use);
   line.next_call = context_.runtime.now();
   if (response.error().empty() && (failures == 0 || failures < response.stored_size()))
     return call(worker, line);
   line.next_call += kUpkeepPeriod * (membership_.reaches_the_store(worker) ? 1 : 5);
+  set_lanes(line, 0, in_use);
   give_up(line.waiting);
+  if (response.error().empty() && in_use == 0) give_up(line.ordered);
 }
 
 }  // namespace ferry

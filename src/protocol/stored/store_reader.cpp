@@ -10,7 +10,6 @@ namespace {
 
 using Status = ObjectStore::Status;
 
-constexpr size_t kCallsAtOnce = 16;
 // S3 fails a few calls as a matter of course, and asks that they be repeated.
 constexpr uint32_t kAttempts = 4;
 constexpr Duration kFirstPause = 50ms;
@@ -39,24 +38,48 @@ void StoreReader::serve(const Address& address, pb::Request request, Endpoint::R
   next_start_.start(runtime_, {}, [this] { start_waiting(); });
 }
 
-void StoreReader::start_waiting() {
-  // Their callers have timed out.
-  while (!waiting_.empty() && runtime_.now() - waiting_.front()->made_at > kChunkTimeout)
+// Their callers have given up, or soon will, so the store would serve them in vain.
+void StoreReader::drop_the_timed_out() {
+  while (!waiting_.empty() &&
+         runtime_.now() - std::max(waiting_.front()->made_at, last_success_) >= kSlowCallTimeout) {
+    const Shared call = std::move(waiting_.front());
     waiting_.pop_front();
-  for (; !waiting_.empty() && under_way_ < kCallsAtOnce; waiting_.pop_front()) {
-    ++under_way_;
-    attempt(waiting_.front());
-    hedge_later(waiting_.front());
+    if (call->may_be_hedged) call->respond(error_response("the store did not answer in time"));
   }
 }
 
+void StoreReader::start_waiting() {
+  drop_the_timed_out();
+  const auto window = static_cast<size_t>(window_.size(runtime_.now()));
+  while (!waiting_.empty() && in_the_window_ < window && under_way_ < kMostCalls) {
+    const Shared call = std::move(waiting_.front());
+    waiting_.pop_front();
+    ++under_way_;
+    ++in_the_window_;
+    call->fills_the_window = true;
+    call->started_at = runtime_.now();
+    attempt(call);
+    hedge_later(call);
+  }
+}
+
+void StoreReader::leave_the_window(Call& call) {
+  if (call.fills_the_window) --in_the_window_;
+  call.fills_the_window = false;
+}
+
 // A call may hang until its deadline while others are answered at once. The first answer counts.
+// But if all calls are slow, a second would only lengthen the store's queue.
 void StoreReader::hedge_later(const Shared& call) {
-  runtime_.after(kCallTimeout, [this, unfinished = std::weak_ptr(call)] {
+  const Duration patience = std::max(kCallTimeout, 3 * last_call_time_);
+  runtime_.after(patience, [this, unfinished = std::weak_ptr(call)] {
     const Shared slow = unfinished.lock();
-    if (!slow || !slow->may_be_hedged) return;
-    slow->may_be_hedged = false;
-    waiting_.push_back(std::make_shared<Call>(*slow));
+    if (!slow || !slow->fills_the_window) return;
+    leave_the_window(*slow);
+    if (slow->may_be_hedged) {
+      slow->may_be_hedged = false;
+      waiting_.push_front(std::make_shared<Call>(*slow));
+    }
     start_waiting();
   });
 }
@@ -147,8 +170,14 @@ void StoreReader::doubt(const Address& address) {
 }
 
 void StoreReader::finish(const Shared& call, pb::Response response) {
+  window_.hear_of_one(call->failures == 0, call->started_at, under_way_, runtime_.now());
+  if (response.error().empty() && !call->request.has_doubt_stored()) {
+    drop_the_timed_out();
+    last_success_ = runtime_.now();
+    last_call_time_ = runtime_.now() - call->started_at;
+  }
   --under_way_;
-  call->may_be_hedged = false;
+  leave_the_window(*call);
   next_start_.start(runtime_, {}, [this] { start_waiting(); });
   call->respond(std::move(response));
 }

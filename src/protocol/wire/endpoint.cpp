@@ -85,7 +85,17 @@ void Endpoint::call(const Address& to, pb::Request request, Duration timeout, Re
   } else {
     notify(callee, std::move(envelope));
   }
-  runtime_.after(timeout, [this, number] { time_out(number); });
+  watch(number, timeout, timeout);
+}
+
+void Endpoint::watch(uint64_t call, Duration timeout, Duration wait) {
+  runtime_.after(wait, [this, call, timeout] {
+    const auto found = calls_.find(call);
+    if (found == calls_.end()) return;
+    const Duration left = store_answered_at_ + timeout - runtime_.now();
+    if (is_in_the_store(found->second.to) && left >= 1ms) return watch(call, timeout, left);
+    time_out(call);
+  });
 }
 
 void Endpoint::call_in_batch(const Address& to, pb::Request request, Duration timeout,
@@ -249,6 +259,8 @@ void Endpoint::finish(uint64_t call, pb::Response response) {
   if (!entry) return;
   if (const auto& repetition = entry.mapped().repetition; repetition && response.error().empty())
     usual_answer_time_ += (runtime_.now() - repetition->first_sent - usual_answer_time_) / 8;
+  if (is_in_the_store(entry.mapped().to) && response.error().empty())
+    store_answered_at_ = runtime_.now();
   entry.mapped().reply(std::move(response));
 }
 

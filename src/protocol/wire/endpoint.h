@@ -47,7 +47,8 @@ class Endpoint {
   Transport& transport() const { return transport_; }
 
   void notify(const Address& to, pb::Envelope notice);
-  // `reply` is called exactly once, asynchronously.
+  // `reply` is called exactly once, asynchronously. A call to the store may wait behind this node's
+  // others, so its time starts again whenever one of those succeeds.
   void call(const Address& to, pb::Request request, Duration timeout, Reply reply);
   // Like `call`, for many small calls between workers: the call and its reply travel in batches.
   // Silence does not fail it while `is_still_wanted`, since the peer may only be busy. It is sent
@@ -85,6 +86,7 @@ class Endpoint {
   void transmit(Call& call);
   Duration backoff(const Repetition& repetition) const;
   void repeat_by(Repetition& repetition, Instant time);
+  void watch(uint64_t call, Duration timeout, Duration wait);
   void time_out(uint64_t call);
   void send(const Address& to, Kind kind, Bytes payload);
   void send_in_pieces(const Address& to, ByteView envelope);
@@ -102,6 +104,7 @@ class Endpoint {
   Duration usual_answer_time_{};  // A moving average, of calls in batches.
   uint64_t pieced_number_ = 0;    // Of the envelope whose first pieces are in `pieced_`.
   Bytes pieced_;
+  Instant store_answered_at_;
 };
 
 pb::Response error_response(const std::string& error);

@@ -1,11 +1,17 @@
 #include "worker/storage/blob_writer.h"
 
+#include "protocol/stored/store_window.h"
+
 namespace ferry {
 namespace {
 
-// Fewer than the store's link makes at once, so that a frame's tiles need not wait behind a push.
-constexpr size_t kUploadsAtOnce = 8;
 constexpr uint32_t kAttempts = 4;
+
+// In whole quarters, since even the smallest call costs a server something.
+float lanes_for(const StoredBlob& blob) {
+  const uint64_t quarters = divide_up(blob.bytes_of_part(0), StoredBlob::kPartBytes / 4);
+  return static_cast<float>(max<uint64_t>(quarters, 1)) / 4;
+}
 
 }  // namespace
 
@@ -22,6 +28,7 @@ void BlobWriter::serve(const pb::StoreOrders& request, const Endpoint::Respond& 
                            std::make_shared<Upload>(Upload{{name.first, name.second, bytes}}));
   }
   ordered_ = std::move(ordered);
+  lanes_ = request.lanes();
   respond_ = respond;
   deadline_.ring_by(context_.runtime.now() + 1s);
   start_waiting();
@@ -30,10 +37,13 @@ void BlobWriter::serve(const pb::StoreOrders& request, const Endpoint::Respond& 
 
 void BlobWriter::start_waiting() {
   std::erase_if(waiting_, [](const std::weak_ptr<Upload>& upload) { return upload.expired(); });
-  for (; !waiting_.empty() && under_way_ < kUploadsAtOnce; waiting_.pop_front()) {
+  for (; !waiting_.empty() && under_way_ < kMostUploadsOfAWorker; waiting_.pop_front()) {
     const Shared upload = waiting_.front().lock();
     const uint64_t bytes = upload->blob.bytes_of_part(0);
     if (under_way_ > 0 && bytes_in_hand_ + bytes > context_.budget.sending) return;
+    const float in_use = pace_.in_use() + lanes_for(upload->blob);
+    if (in_use > static_cast<float>(lanes_)) return;
+    pace_.set_in_use(in_use);
     ++under_way_;
     bytes_in_hand_ += bytes;
     read_part(upload);
@@ -73,11 +83,32 @@ void BlobWriter::put_part(const Shared& upload, const std::shared_ptr<const Byte
     ++upload->part;
     read_part(upload);
   };
-  store_.put(StoreKeys(context_.cluster.farm).of(upload->blob, upload->part), bytes, go_on);
+  put(upload, bytes, go_on);
+}
+
+// A put counts as late as soon as it is. After a failure, no upload starts until the leader knows.
+void BlobWriter::put(const Shared& upload, const std::shared_ptr<const Bytes>& bytes,
+                     ObjectStore::Done done) {
+  const auto uncounted = std::make_shared<float>(lanes_for(upload->blob));
+  const auto count_as_late = [this, uncounted] {
+    pace_.set_late(pace_.late() + std::exchange(*uncounted, 0.0f));
+  };
+  context_.runtime.after(StoreWindow::kPromptTime, count_as_late);
+  store_.put(StoreKeys(context_.cluster.farm).of(upload->blob, upload->part), bytes,
+             [=, this, done = std::move(done)](const ObjectStore::Answer& answer) {
+               if (answer.ok()) {
+                 pace_.set_prompt(pace_.prompt() + std::exchange(*uncounted, 0.0f));
+               } else {
+                 count_as_late();
+                 lanes_ = 0;
+               }
+               done(answer);
+             });
 }
 
 void BlobWriter::finish(const Shared& upload, const std::string& error) {
   upload->outcome = error;
+  pace_.set_in_use(pace_.in_use() - lanes_for(upload->blob));
   --under_way_;
   bytes_in_hand_ -= upload->blob.bytes_of_part(0);
   start_waiting();
@@ -87,7 +118,8 @@ void BlobWriter::finish(const Shared& upload, const std::string& error) {
 // The leader then sends more, while the other half keeps the link busy.
 void BlobWriter::answer_if_half_done() {
   const auto has_ended = [](const auto& entry) { return entry.second->outcome.has_value(); };
-  if (2 * std::ranges::count_if(ordered_, has_ended) >= std::ssize(ordered_)) answer();
+  if (under_way_ == 0 || 2 * std::ranges::count_if(ordered_, has_ended) >= std::ssize(ordered_))
+    answer();
 }
 
 void BlobWriter::answer() {
@@ -100,6 +132,9 @@ void BlobWriter::answer() {
     order.set_generation(upload->blob.generation);
     order.set_error(*upload->outcome);
   }
+  *response.mutable_store_pace() = pace_;
+  pace_.clear_prompt();
+  pace_.clear_late();
   deadline_.unset();
   std::exchange(respond_, nullptr)(std::move(response));
 }

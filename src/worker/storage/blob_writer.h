@@ -14,7 +14,8 @@ class BlobWriter {
  public:
   BlobWriter(const WorkerContext& context, StoreLink& store) : context_(context), store_(store) {}
 
-  // Answers once half of the orders have ended, or after a second. They replace any earlier ones.
+  // Answers once half of the orders have ended, or none is under way, or after a second. They
+  // replace any earlier ones.
   void serve(const pb::StoreOrders& request, const Endpoint::Respond& respond);
 
  private:
@@ -29,6 +30,7 @@ class BlobWriter {
   void start_waiting();
   void read_part(const Shared& upload);
   void put_part(const Shared& upload, const std::shared_ptr<const Bytes>& bytes, uint32_t failures);
+  void put(const Shared& upload, const std::shared_ptr<const Bytes>& bytes, ObjectStore::Done done);
   void finish(const Shared& upload, const std::string& error);
   void answer_if_half_done();
   void answer();
@@ -39,6 +41,8 @@ class BlobWriter {
   std::deque<std::weak_ptr<Upload>> waiting_;
   size_t under_way_ = 0;
   uint64_t bytes_in_hand_ = 0;
+  uint32_t lanes_ = 0;
+  pb::StorePace pace_;
   Endpoint::Respond respond_;
   Alarm deadline_{context_.runtime, [this] { answer(); }};
 };

@@ -3,7 +3,6 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kPacksAtOnce = 8;
 constexpr uint64_t kMostPackBytes = 2 * kMegabyte;
 constexpr Duration kFirstPause = 50ms;
 
@@ -82,8 +81,9 @@ void ImageWriter::write_soon() {
   const Duration pause =
       failures_in_a_row_ == 0 ? Duration{} : backed_off(kFirstPause, failures_in_a_row_ - 1);
   next_write_.start(context_.runtime, pause, [this] {
+    const auto window = static_cast<size_t>(window_.size(context_.runtime.now()));
     for (auto& [job, image] : images_) {
-      while (!image.ready.empty() && under_way_ < kPacksAtOnce &&
+      while (!image.ready.empty() && under_way_ < window &&
              bytes_in_hand_ <= context_.budget.sending / 2 &&
              (image.is_overdue ||
               image.ready.size() >= min(image.unfinished.size(), Pack::kMostTiles)))
@@ -110,7 +110,10 @@ void ImageWriter::write_pack(JobId job, Image& image) {
   const Runtime::Task count_one = countdown(pack.tiles.size(), [this, pack, bytes] {
     if (bytes->empty()) return context_.runtime.after({}, [this, pack] { finish(pack, false); });
     store_.put(StoreKeys(context_.cluster.farm).of(pack), bytes,
-               [this, pack](const ObjectStore::Answer& answer) { finish(pack, answer.ok()); });
+               [this, pack, began = context_.runtime.now()](const ObjectStore::Answer& answer) {
+                 window_.hear_of_one(answer.ok(), began, under_way_, context_.runtime.now());
+                 finish(pack, answer.ok());
+               });
   });
   for (size_t offset = 0; const Pack::Tile& tile : pack.tiles) {
     tiles_.get({job, tile.tile, image.samples}, [=](const TileStore::State& state) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "protocol/stored/store_link.h"
+#include "protocol/stored/store_window.h"
 #include "store/tile_store.h"
 #include "worker/common/context.h"
 
@@ -50,6 +51,7 @@ class ImageWriter {
   TileStore& tiles_;
   const std::function<void(JobId, bool)> on_stored_;
   std::map<JobId, Image> images_;
+  StoreWindow window_{{.least = 1, .first = 2, .most = kMostUploadsOfAWorker}};  // In packs.
   size_t under_way_ = 0;
   uint64_t bytes_in_hand_ = 0;
   uint32_t failures_in_a_row_ = 0;

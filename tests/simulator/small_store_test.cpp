@@ -1,0 +1,50 @@
+#include "simulator/calm_farm.h"
+
+namespace ferry::simulator {
+namespace {
+
+// The workers could have far more calls under way than the store serves within their deadline.
+class SmallStore : public CalmFarm {
+ protected:
+  static constexpr uint32_t kWorkers = 32;
+  static constexpr Duration kServiceTime = 100ms;
+
+  SmallStore() : CalmFarm(crowded()) { bucket_.service_time = kServiceTime; }
+
+  static Scenario crowded() {
+    Scenario many = scenario();
+    many.workers = kWorkers;
+    many.memory = 4 * kGigabyte;
+    many.has_store = true;
+    return many;
+  }
+
+  Bucket& bucket_ = farm_.bucket;
+};
+
+TEST_F(SmallStore, APushGoesAtItsPace) {
+  const ToyScene scene = bake_crates("crates", 1200, 2 * kKilobyte);
+  const Duration least = kServiceTime * scene.blobs.all().size();
+  ASSERT_GT(least, 30s);
+  order(scene);
+  EXPECT_TRUE(run_until([&] { return orders_[0].job != 0; }, least * 5 / 4));
+  EXPECT_LT(seconds(bucket_.longest_wait), 10);
+  EXPECT_EQ(refused_pushes_, 0);
+}
+
+TEST_F(SmallStore, EmptyWorkersDoNotRepeatTheReadsThatItIsStillServing) {
+  const ToyScene scene = bake_crates("crates", 400, 2 * kKilobyte);
+  bucket_.service_time = {};
+  ASSERT_TRUE(finishes(order(scene), 60s));
+  for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) farm_.lose(*machine);
+  run_for(10s);
+  for (uint32_t i = 0; i < kWorkers; ++i) farm_.start(farm_.add(Machine::Role::kWorker));
+  run_for(2s);
+  bucket_.service_time = kServiceTime;
+  const Duration least = kServiceTime * scene.blobs.all().size();
+  EXPECT_TRUE(finishes(order(scene), least * 3 / 2 + 10s));
+  EXPECT_LT(seconds(bucket_.longest_wait), 10);
+}
+
+}  // namespace
+}  // namespace ferry::simulator
