@@ -131,7 +131,8 @@ TEST_F(Store, WorkersWhoseDisksAreFullStillServeItsPages) {
   ASSERT_TRUE(finishes(order(), 30s));
   lose_all_workers();
   add_workers(4);
-  const Artist& artist = order();
+  // A shot that was drawn now would depend on all that has happened, and might take 30 s anyway.
+  const Artist& artist = place(orders_.emplace_back("ann/again", orders_[0]));
   const auto is_on_a_disk = [&](const auto& region) {
     return !farm_.holders(Ledger::blob(region.blob)).empty();
   };
@@ -142,6 +143,7 @@ TEST_F(Store, WorkersWhoseDisksAreFullStillServeItsPages) {
   for (const size_t index : {0, 1}) worker(index).disk.set_full(true);
   bucket_.delay = {};
   EXPECT_TRUE(finishes(artist, 30s));
+  EXPECT_GT(job_.counters().texture_bytes(), 0);
 }
 
 TEST_F(Store, DamagedTexturesPauseTheJobUntilAPushMendsThem) {
