@@ -11,7 +11,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An artist who floods a simulated farm can get too far ahead of another](flood-gets-too-far-ahead.md)
 - [Hundreds of workers can swamp a small store](workers-swamp-a-small-store.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
-- [A simulated frame on workers of 2 MB or less can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [Some nests of native instances are still read very slowly](particular-nests-read-slowly.md)
 
 ## Fixed: lost data
@@ -276,6 +275,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A large network took minutes to read](large-networks-read-slowly.md)
 - [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
+- [A simulated frame on tiny workers could outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
 - [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md): `client/busy-farm-starves-push`

@@ -1,10 +1,29 @@
-# A simulated frame on workers of 2 MB or less can outlast the simulator's limit
+# A simulated frame on tiny workers could outlast the simulator's limit
 
-**Status:** open. **Kind:** slowness. **Reproductions:** `ferry_simulator --faults none --memory 512KB --seed 101`, and about one random seed in 200 with `--store`.
+**Status:** fixed. **Kind:** slowness. **Reproductions:** `ferry_simulator --memory 512KB --seed 114`.
 
-**How it showed.** The job was still advancing when its time ran out. Three seeds of 140 did so at 102263c7 too. A real worker has at least 48 MB.
+**How it showed.** The job was still advancing when its time ran out. Small changes to the roles moved seed 1235, which CI runs, to either side of its limit. Of nine rules for
+[shedding](shedding-keeps-its-window.md) about half passed, and the one in use was chosen among those.
 
-**Cause.** In the one seed that was traced, a home's memory let out 13 paths at a time, and a simulated turn costs the same however few rays it has. The limit may be what is wrong. It has not been changed.
+**Cause.** It was not shedding, which cost that seed 3% of its paths. A simulated turn takes as long however few rays it has, so a frame's time is its number of turns. Two things wasted them.
 
-**Seed 1235, which CI runs, is at the edge.** Its limit is 1,067 s. Small changes to the roles moved it between 815 and 1,134 s, and of nine rules for [shedding](shedding-keeps-its-window.md) that were tried, about half passed.
-The rule in use was chosen among those, so its pass is weak evidence. The limit counts no shadow rays: it allows for 60,000 rays, where one process casts 95,000.
+- **Thieves hoarded.** A thief asked for 2,048 paths a thread, though its window held 15. The pieces waited in its hand for minutes, seemed lost to their keepers, and were traced twice.
+  That took from 12 to 48% of a job's paths, by chance, which is why any change acted like a new seed.
+- **A full inbox was not a full turn.** A second turn was queued only for 1,024 rays, and these inboxes hold 30. So rays were returned while a turn's place stood empty, and their homes cut their windows.
+
+**Fix.** A thief asks for no more than its window holds, and a half-full inbox is a full turn. The limit is as it was.
+
+| Seconds after the faults | Limit | Before | Smaller thefts | And fuller turns |
+|---|---|---|---|---|
+| Seed 1235 | 1,004 | 815 | 702 | 523 |
+| Seed 1229 | 4,794 | 3,145 | | 2,910 |
+| With 512 KB: seed 114 | 1,280 | failed | | 831 |
+| Seed 126 | 447 | 417 | 372 | 286 |
+| Seed 140 | 735 | 376 | 407 | 324 |
+| Seeds 101 to 160 but for 114, in all | | 6,387 | | 5,094 |
+
+The slowest of those sixty now takes 65% of its limit. A quarter of the inbox did about as well as half. To queue a second turn always was worse than never (937 s), since each ray then waits for two.
+
+**Test.** `worker.WorkStealer.ATinyHomeStealsNoMoreThanItsWindowHolds`, and the simulator's mixed faults.
+
+**Cost.** None that was seen. The inbox of a real worker, which has at least 48 MB, holds many turns.

@@ -119,7 +119,7 @@ std::optional<Piece> Home::next_piece(const Candidates& candidates) {
     if (is_swamped) continue;
     if (wishes.emplace_back(Rank{job, scheduler_.next_pass(job)}).pass != kNoPass && piece) break;
   }
-  stealer_.look_for_work(wishes);
+  stealer_.look_for_work(wishes, window_.size());
   return piece;
 }
 

@@ -6,7 +6,7 @@
 namespace ferry {
 namespace {
 
-constexpr uint32_t kPathsPerThread = 2048;
+constexpr uint64_t kPathsPerThread = 2048;
 constexpr size_t kMaxPiecesInHand = 256;
 constexpr size_t kFormerPiecesPerThread = 4096;
 // If a victim has not answered after this long, the next one is asked too.
@@ -45,7 +45,7 @@ void WorkStealer::review() {
   std::erase_if(in_hand_, [&](const Piece& piece) { return !is_wanted(piece); });
 }
 
-void WorkStealer::look_for_work(std::span<const Rank> wishes) {
+void WorkStealer::look_for_work(std::span<const Rank> wishes, uint64_t window) {
   const Instant now = context_.runtime.now();
   if (!in_hand_.empty() || wishes.empty()) return;
   if (!being_asked_.empty() && now < asked_at_ + kAnswerPatience)
@@ -55,9 +55,12 @@ void WorkStealer::look_for_work(std::span<const Rank> wishes) {
     note_pass(job, own_pass);
     // The leader suggests nobody to a worker that is slow or leaving.
     if (own_pass == 0 || suggested_[job].empty()) continue;
-    if (claim(job, own_pass)) return;
+    const auto paths = static_cast<uint32_t>(
+        min(divide_up<uint64_t>(window, loader_.ready_by_id(job)->frame->credit.from_camera()),
+            kPathsPerThread * context_.options.threads));
+    if (claim(job, own_pass, paths)) return;
     if (const std::optional<WorkerNumber> worker = choose_victim(job, own_pass))
-      return ask({job, *worker}, own_pass);
+      return ask({job, *worker}, own_pass, paths);
   }
 }
 
@@ -72,7 +75,7 @@ void WorkStealer::note_pass(JobId job, uint32_t own_pass) {
 }
 
 // Returns false if the job has no claims left in this worker's pass.
-bool WorkStealer::claim(JobId job, uint32_t own_pass) {
+bool WorkStealer::claim(JobId job, uint32_t own_pass, uint32_t paths) {
   const Shot& shot = loader_.ready_by_id(job)->frame->shot;
   std::deque<Piece>& claims = past_of(job).claims;
   // A keeper that has left a request unanswered for so long is not worth waiting for.
@@ -82,8 +85,7 @@ bool WorkStealer::claim(JobId job, uint32_t own_pass) {
   if (claims.empty() || pass_of(claims.front().first_sample, shot.samples) > own_pass) return false;
   const WorkerNumber keeper = claims.front().keeper;
   pb::Steal steal;
-  for (; !claims.empty() && claims.front().keeper == keeper &&
-         steal.paths() < kPathsPerThread * context_.options.threads;
+  for (; !claims.empty() && claims.front().keeper == keeper && steal.paths() < paths;
        claims.pop_front()) {
     claims.front().write(*steal.add_claims());
     steal.set_paths(steal.paths() + claims.front().paths(shot));
@@ -117,7 +119,7 @@ std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_p
   return best;
 }
 
-void WorkStealer::ask(const Victim& victim, uint32_t own_pass) {
+void WorkStealer::ask(const Victim& victim, uint32_t own_pass, uint32_t paths) {
   const Past& past = past_of(victim.first);
   pb::Steal steal;
   steal.set_before_pass(own_pass);
@@ -126,7 +128,7 @@ void WorkStealer::ask(const Victim& victim, uint32_t own_pass) {
                        (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
   if (past.begun_samples < past.known_samples) steal.set_share_left(1);
   steal.set_piece_milliseconds(static_cast<uint32_t>(scheduler_.own_piece_time() / 1ms));
-  steal.set_paths(kPathsPerThread * context_.options.threads);
+  steal.set_paths(paths);
   if (Refusal& refusal = refusals_[victim]; refusal.own_pass < own_pass || refusal.times == 0)
     refusal = {own_pass};
   send(victim, steal);

@@ -28,7 +28,9 @@ class WorkStealer {
 
   // Asks a victim for work, unless some is in hand or on its way. `wishes` lists the jobs to ask
   // for, by priority, each with the pass that this worker's own tiles are in.
-  void look_for_work(std::span<const Rank> wishes);
+  // It asks for no more than fits in `window`, the credit that the home may have out. Pieces that
+  // waited here would seem lost to their keepers, and be traced twice.
+  void look_for_work(std::span<const Rank> wishes, uint64_t window);
   std::optional<Piece> take();
   // Whether the piece's keeper could still use its result.
   bool is_wanted(const Piece& piece) const;
@@ -51,9 +53,9 @@ class WorkStealer {
   };
 
   void note_pass(JobId job, uint32_t own_pass);
-  bool claim(JobId job, uint32_t own_pass);
+  bool claim(JobId job, uint32_t own_pass, uint32_t paths);
   std::optional<WorkerNumber> choose_victim(JobId job, uint32_t own_pass);
-  void ask(const Victim& victim, uint32_t own_pass);
+  void ask(const Victim& victim, uint32_t own_pass, uint32_t paths);
   void send(const Victim& victim, const pb::Steal& steal);
   void hear(const Victim& victim, const pb::Steal& steal, const pb::Response& response);
   Past& past_of(JobId job);

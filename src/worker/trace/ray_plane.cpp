@@ -149,7 +149,7 @@ bool RayPlane::start_turn() {
     return true;
   }
   if (!may_park || !inbox_.has_rays(1, lineup)) return false;
-  if (!inbox_.has_rays(turn_size_.when_short(), lineup) && !may_start_short_turn()) return false;
+  if (!has_a_full_turn(lineup) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(rays_of, lineup);
   const LoadedJob& job = *loader_.ready(bundles.front().job());
   trace(job, std::move(bundles), nullptr);
@@ -170,6 +170,13 @@ size_t RayPlane::rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) 
     return 2 * paths_in_a_turn();
   return clamp<size_t>(kRaysPerThreadBehindAnUrgentJob * context_.options.threads,
                        kRaysBehindAnUrgentJob, 2 * TurnSize::kShort);
+}
+
+// An inbox may fill before it has the usual number of rays. To wait for more would only send them
+// back to their homes, whose windows would shrink.
+bool RayPlane::has_a_full_turn(std::span<const uint32_t> lineup) const {
+  return inbox_.has_rays(turn_size_.when_short(), lineup) ||
+         2 * inbox_.memory() >= context_.budget.queued_rays();
 }
 
 bool RayPlane::may_start_short_turn() {

@@ -51,6 +51,7 @@ class RayPlane {
   bool start_turn();
   size_t paths_in_a_turn() const;
   size_t rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const;
+  bool has_a_full_turn(std::span<const uint32_t> lineup) const;
   bool may_start_short_turn();
   void trace(const LoadedJob& job, std::vector<Bundle> bundles,
              const std::shared_ptr<PageFetcher::Ready>& parked);

@@ -8,6 +8,7 @@ namespace ferry::testing {
 namespace {
 
 constexpr JobId kJob = WorkerParts::kJob;
+constexpr uint64_t kWindow = 1 << 20;
 
 // Worker 0 has a tile to trace, worker 1 has none, and worker 2 steals.
 class WorkStealerTest : public ::testing::Test {
@@ -20,7 +21,7 @@ class WorkStealerTest : public ::testing::Test {
   // Looks for work every millisecond, as a home with nothing to do might.
   void look_for(Duration duration, uint32_t own_pass = kNoPass) {
     for (; duration > 0ms; duration -= 1ms) {
-      thief_.stealer.look_for_work(std::array{Rank{kJob, own_pass}});
+      thief_.stealer.look_for_work(std::array{Rank{kJob, own_pass}}, kWindow);
       world_.run_for(1ms);
     }
   }
@@ -66,7 +67,7 @@ TEST_F(WorkStealerTest, UnderNewLightsClaimsThePieceThatItHadBefore) {
   const auto steal = [&](JobId job, const std::vector<uint32_t>& tiles) {
     busy_.trace(shot, tiles, {}, job);
     thief_.trace(shot, {}, {0}, job);
-    thief_.stealer.look_for_work(std::array{Rank{job}});
+    thief_.stealer.look_for_work(std::array{Rank{job}}, kWindow);
     world_.run_for(50ms);
     return thief_.stealer.take().value().tile;
   };
@@ -75,6 +76,17 @@ TEST_F(WorkStealerTest, UnderNewLightsClaimsThePieceThatItHadBefore) {
   EXPECT_EQ(steal(kRelit, {0, 1, 2}), 1);
   ++shot.seed;
   EXPECT_NE(steal(kReseeded, {0, 1, 2}), 1);
+}
+
+TEST(WorkStealer, ATinyHomeStealsNoMoreThanItsWindowHolds) {
+  World world;
+  WorkerParts keeper(world, 0, 512 * kKilobyte);
+  WorkerParts thief(world, 1, 512 * kKilobyte);
+  keeper.trace(row_of_tiles(2, 1), {0, 1});
+  thief.trace(row_of_tiles(2, 1), {}, {0});
+  thief.home.feed(1 << 30, std::array{WorkerParts::kJobNumber});
+  world.run_for(50ms);
+  EXPECT_EQ(keeper.stats.counters(1).stolen_paths, kTileSide) << "one row is the least piece";
 }
 
 TEST_F(WorkStealerTest, DropsThePiecesOfAKeeperThatHasDied) {
