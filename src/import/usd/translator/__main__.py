@@ -4,6 +4,7 @@ standard output as the records that ../records.h describes.
 Its one argument is a `Request` in JSON. The same stage and request always give the same records.
 """
 
+import gc
 import json
 import os
 import signal
@@ -15,10 +16,14 @@ os.environ["USD_SHADE_MATERIAL_BINDING_API_CHECK"] = "allowMissingAPI"
 
 
 def main():
+    from sharing.processes import end_with_parent
+
+    end_with_parent()
     from request import Request
     from stream import StageError, Stream, blaming
     from translation import translate
 
+    gc.set_threshold(50_000)  # Its default goes over the lists of a large stage again and again.
     # Ferry ends the translator, or closes its pipe, when it has no more use for it.
     signal.signal(signal.SIGINT, signal.SIG_DFL)
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)

@@ -2,7 +2,6 @@
 
 import dataclasses
 import hashlib
-import itertools
 from collections.abc import Iterable
 
 import numpy
@@ -100,13 +99,9 @@ class SceneWriter:
         self._collections = CollectionReach()
         self._copies = CopyCounter()
         self._particular = set()  # The roots of the prototypes that depend on more than their traits.
-        self._light_shapes = itertools.count()
         self.world = Space(None)
         self.objects = {}  # By name.
-
-    @property
-    def material_overrides(self):
-        return list(self._looks.overrides.values())
+        self.overrides = self._looks.overrides
 
     def add_to_world(self, prim, scope):
         for item in self._items_of(prim, scope):
@@ -217,7 +212,7 @@ class SceneWriter:
         if shared not in self._identities:
             self._identities[shared] = identity_of(self._context.stage, instance)
         placements = (*scope.placements, scope)
-        scope = dataclasses.replace(scope, placements=placements, visibility=scope.visibility.for_prototype())
+        scope = scope.but(placements=placements, visibility=scope.visibility.for_prototype())
         return self._prototype(instance, self._identities[shared], scope, self._traversal.under)
 
     def _instances_of(self, prim, scope):
@@ -418,7 +413,10 @@ class SceneWriter:
         """Returns the field by which its triangles reach that light."""
         if not (light := surface.looks[0].light):
             return {}
-        light = dataclasses.replace(light, shape=next(self._light_shapes))
+        path = surface.prim.GetPath()
+        # Every process that reads this prototype gives it the same number.
+        name = digest(space.key, _within(path, space.root) if space.root else str(path))
+        light = dataclasses.replace(light, shape=int(name[:12], 16))
         space.lights.append((light, IN_PLACE))
         return {"light_shape": light.shape}
 

@@ -11,4 +11,4 @@ class Request:
     variants: list = ()  # Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
     camera: str = ""  # A prim's path.
     memory: int = 1 << 30  # Above this many resident bytes, payloads that have been read are unloaded.
-    threads: int = 1
+    threads: int = 1  # So many processes may share the walk.

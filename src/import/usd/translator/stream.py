@@ -5,7 +5,8 @@ import hashlib
 import json
 import struct
 import sys
-from typing import Any
+from collections.abc import Iterable
+from typing import Any, BinaryIO, Protocol
 
 import numpy
 from pxr import Tf
@@ -55,9 +56,44 @@ def digest(*parts):
     return hashlib.blake2b(text.encode(), digest_size=12).hexdigest()
 
 
+class Outlet(Protocol):
+    """Where a stream's records and questions go."""
+
+    def put(self, shared: str | None, pieces: Iterable[Any]) -> None:
+        """The bytes of a record, after the key of the material, table or prototype that it belongs to."""
+
+    def answer(self, stream: "Stream", question: dict[str, object]) -> Any: ...
+
+    def begin_turn(self) -> None:
+        """A turn has the records of one prim of the world."""
+
+
+class Pipe:
+    """The outlet to Ferry. Several processes may each write a material or a prototype, all of it in one turn,
+    and only the first is passed on."""
+
+    def __init__(self, output: BinaryIO) -> None:
+        self._output = output
+        self._turn = 0
+        self._turns: dict[str, int] = {}
+
+    def put(self, shared: str | None, pieces: Iterable[Any]) -> None:
+        if shared is None or self._turns.setdefault(shared, self._turn) == self._turn:
+            self._output.writelines(pieces)
+
+    def answer(self, stream: "Stream", question: dict[str, object]) -> Any:
+        stream.write("question", **question)
+        self._output.flush()
+        return json.loads(sys.stdin.readline())
+
+    def begin_turn(self) -> None:
+        self._turn += 1
+
+
 class Stream:
     def __init__(self, output):
-        self._output = output
+        self.outlet: Outlet = Pipe(output)
+        self.refusals = 0  # How often something was unsupported.
         self._warned = set()
         self._answers = {}
 
@@ -73,22 +109,20 @@ class Stream:
             return {"offset": size - array.nbytes, "size": array.nbytes}
 
         header = json.dumps({"kind": kind, **fields}, default=move_to_body, allow_nan=False).encode()
-        self._output.write(struct.pack("<QQ", len(header), size) + header)
-        for array in arrays:
-            self._output.write(array.reshape(-1).view(numpy.uint8))
+        body = [array.data for array in arrays if array.size]
+        self.outlet.put(fields.get("into") or fields.get("key"), [struct.pack("<QQ", len(header), size), header, *body])
 
     def ask(self, **question: object) -> Any:
         """One of those in ../questions.h. Each is asked once."""
         key = json.dumps(question)
         if key not in self._answers:
-            self.write("question", **question)
-            self._output.flush()
-            self._answers[key] = json.loads(sys.stdin.readline())
+            self._answers[key] = self.outlet.answer(self, question)
         return self._answers[key]
 
     def unsupported(self, place: object, kind: str, text: str) -> None:
         """For every place where the picture would differ from what the stage asks for. The text says what is
         asked for, and what is drawn instead. The kinds are those of ../../unsupported.h."""
+        self.refusals += 1
         self.write("unsupported", place=str(place), what=kind, text=text)
 
     def warn(self, place, text):

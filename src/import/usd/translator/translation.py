@@ -2,22 +2,24 @@
 
 import json
 
-from pxr import UsdGeom, UsdRender, Work
+from pxr import Work
 
 from composition.stage import Stage
 from composition.traversal import Scope, Traversal
 from context import Context
 from prototypes import SceneWriter
+from sharing.crew import walk_under
 from shot.camera import Framing
 from shot.early_shutter import EarlyShutter
 from shot.lights import place_lights
-from shot.settings import RenderSettings, check_pass
+from shot.settings import RenderSettings
 from shot.visibility import object_settings
 from stream import blaming
+from world import World
 
 
 def translate(request, stream):
-    Work.SetConcurrencyLimit(request.threads)
+    Work.SetConcurrencyLimit(1)  # A process that has threads cannot safely fork.
     stage = Stage(request, stream)
     context = Context(stage, stream, request)
     with blaming("its render settings"):
@@ -28,25 +30,16 @@ def translate(request, stream):
 
     traversal = Traversal(context, settings.purposes)
     writer = SceneWriter(context, traversal, settings.binding_purposes)
-    first_settings = None
-    for prim, scope in traversal.under(stage.usd.GetPseudoRoot(), Scope()):
-        if prim.IsA(UsdGeom.Camera):
-            framing.offer(prim)
-        elif prim.IsA(UsdRender.Settings):
-            first_settings = first_settings or prim.GetPath()
-        elif prim.IsA(UsdRender.Pass):
-            with blaming(prim.GetPath()):
-                check_pass(context, prim)
-        writer.add_to_world(prim, scope)
-        stage.report_complaints(prim.GetPath())
+    world = World(context, traversal, writer, framing)
+    walk_under(world, stage.usd.GetPseudoRoot(), Scope())
 
     with blaming("its render settings"):
-        settings = settings.or_those_at(first_settings)
+        settings = settings.or_those_at(world.first_settings)
     framing.choose(settings)
     lights, files, light_shapes = place_lights(context, writer.world.lights, writer.objects)
     settings.warn_of_empty_groups(lights)
     shot = (
-        settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": writer.material_overrides}
+        settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": list(writer.overrides.values())}
     )
     shot["objects"] = object_settings(context, {name: one.visibility for name, one in writer.objects.items()})
     context.shutter.confirm(framing.shutter())

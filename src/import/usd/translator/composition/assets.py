@@ -40,11 +40,11 @@ def locate_image(context, attribute):
         label = f"{layer.defaultPrim} {label}".strip()
     if UDIM_MARK.search(asset.path):
         if paths := _find_tiles(layer, asset.path):
-            name = stage.file_names.of(tuple(paths.values()), label)
+            name = stage.names.of(tuple(paths.values()), label)
             tiles = [{"number": tile, "name": f"{name} {tile}", **locate(paths[tile])} for tile in paths]
             return {"name": name, "tiles": tiles}
     elif asset.resolvedPath:
-        return {"name": stage.file_names.of(asset.resolvedPath, label), **locate(asset.resolvedPath)}
+        return {"name": stage.names.of(asset.resolvedPath, label), **locate(asset.resolvedPath)}
     context.unsupported(attribute.GetPrim(), "missing-files", f"{asset.path} is missing, so a default takes its place")
     return None
 
@@ -93,4 +93,4 @@ def _find_tiles(layer, pattern):
 
 def _names_beside(path):
     package, inner = Ar.SplitPackageRelativePathInner(path)
-    return Sdf.ZipFile.Open(package).GetFileNames() if inner else os.listdir(os.path.dirname(path))
+    return Sdf.ZipFile.Open(package).GetNames() if inner else os.listdir(os.path.dirname(path))

@@ -17,6 +17,11 @@ class LostLayers:
         self._unless_hidden: dict[Sdf.Path, dict[str, str]] = {}  # For each prim, the kind of each text.
         self._needs: dict[Sdf.Path, set[Sdf.Path]] = {}  # Those of them that a prim points at.
 
+    @property
+    def may_show(self) -> bool:
+        """Whether a prim that may be hidden lacks one."""
+        return bool(self._unless_hidden)
+
     def note(self, prim: Usd.Prim, error: str) -> bool:
         """Returns whether an error of composition at a prim is about such a layer, and not a damaged one."""
         if not prim or not (found := UNOPENED.match(error)):
@@ -39,8 +44,10 @@ class LostLayers:
 
     def note_shown(self, shown: Sdf.Path) -> None:
         """It shows what it lacks itself, and what it has from the bindings of the prims above it."""
+        if not self.may_show:
+            return
         needed = (path for above in shown.GetPrefixes() for path in sorted(self._needs.pop(above, ())))
-        for path in [shown, *needed] if self._unless_hidden else ():
+        for path in [shown, *needed]:
             for text, kind in self._unless_hidden.pop(path, {}).items():
                 self.refuse(path, kind, text)
 

@@ -39,6 +39,19 @@ def type_of(prim):
     return prim.GetPrimTypeInfo().GetSchemaTypeName() or prim.GetTypeName()
 
 
+class TypeTest:
+    """Tells whether a prim is of one of some types. USD is slow to say, so it is asked once for each type."""
+
+    def __init__(self, *types: type) -> None:
+        self._types = types
+        self._verdicts: dict[str, bool] = {}
+
+    def __call__(self, prim: Usd.Prim) -> bool:
+        if (name := prim.GetTypeName()) not in self._verdicts:
+            self._verdicts[name] = any(map(prim.IsA, self._types))
+        return self._verdicts[name]
+
+
 def may_draw(prim):
     """Of a prim that is none of the shapes or the lights that the library and Ferry both know."""
     kind = type_of(prim)

@@ -7,12 +7,13 @@ from pxr import Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
-from composition.file_names import FileNames
+from composition.names import Names
 from composition.lost_layers import LostLayers
 from composition.materialx_layers import MaterialXLayers
 from composition.memory import MemoryLimit
 from composition.old_rigs import apply_missing_skel_bindings
 from composition.packages import Packages
+from composition.prim_types import TypeTest
 from composition.variants import VariantChoices
 from stream import StageError, blaming
 
@@ -34,6 +35,7 @@ FATAL_ERRORS = {
 LOST_CLIP = re.compile("Unable to open clip layer")
 FAULT_OF_CLIPS = re.compile("clip layer|clip manifest|Invalid clips")
 SMALLEST_BATCH, LARGEST_BATCH = 16, 1024
+is_unit = TypeTest(UsdShade.Material, UsdSkel.Root)
 
 
 def _asset_of(instance):
@@ -62,18 +64,19 @@ class Stage:
 
     def __init__(self, request, stream):
         self._stream = stream
-        self._memory = MemoryLimit(request.memory)
+        self.memory = MemoryLimit(request.memory)
         self._diagnostics = UsdUtils.CoalescingDiagnosticDelegate()
         self._materialx = MaterialXLayers()
         self._finished = []  # The payloads that may be unloaded.
         self._needed = set()  # Paths that are referred to from elsewhere, and their ancestors.
         self._complete_prototypes = set()
+        self._found = set()  # What `find` has loaded and searched for, since anything was last unloaded.
         self._batch_size = SMALLEST_BATCH
         self._complainers = set()
         self.lost_layers = LostLayers(stream)
         self.variants = VariantChoices(request.variants)
         self.packages = Packages()
-        self.file_names = FileNames()
+        self.names = Names()
         self.is_animated = False  # Whether any prim that has been used may differ at another time.
         self.instances_in_use = set()  # The paths of those whose own properties are targets.
         with blaming("cannot be opened"):
@@ -81,7 +84,7 @@ class Stage:
         self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)
         self.check_packages()
         self._settle([Sdf.Path.absoluteRootPath])
-        self._memory.give_back_what_is_free()
+        self.memory.give_back_what_is_free()
 
     def load(self, prim):
         """Loads a prim's own payload, and returns the prim as it then is. An instance, a material and the
@@ -91,8 +94,7 @@ class Stage:
         """
         if not prim.IsLoaded() and not prim.IsInstanceable():
             prim = self._load([prim.GetPath()], Usd.LoadWithoutDescendants)
-        is_unit = prim.IsInstanceable() or prim.IsA(UsdShade.Material) or prim.IsA(UsdSkel.Root)
-        if is_unit:
+        if prim.IsInstanceable() or is_unit(prim):
             prim = self.load_whole(prim)
         self._look_at_times(prim)
         return prim
@@ -115,6 +117,10 @@ class Stage:
 
         If another prim needs it, it stays loaded for as long as that one does.
         """
+        # The many prims that need one material are often siblings.
+        search = path, needed_by and not path.HasPrefix(needed_by) and needed_by.GetParentPath()
+        if search[1] and search in self._found and not self.lost_layers.may_show:
+            return self.usd.GetPrimAtPath(path.GetPrimPath())
         prim = self.usd.GetPseudoRoot()
         for prefix in path.GetPrimPath().GetPrefixes():
             prim = self.usd.GetPrimAtPath(prefix)
@@ -124,10 +130,13 @@ class Stage:
                 self._finished.append(prefix)
             elif needed_by and needed_by.GetParentPath().HasPrefix(prefix) and prim.IsA(UsdShade.Material):
                 continue  # Loading it again would walk all its nodes for each of their connections.
-            prim = self.load(prim)
+            if prefix not in self._found:
+                prim = self.load(prim)
+                self._found.add(prefix)
             if needed_by and not needed_by.HasPrefix(prefix):
                 self._needed.add(prefix)
                 self.lost_layers.note_need(prefix, needed_by)
+        self._found.add(search)
         return prim
 
     def note_use_of_properties(self, prim):
@@ -141,7 +150,7 @@ class Stage:
 
     def unload_if_short_of_memory(self, in_use):
         """The payloads above the path `in_use` stay."""
-        if not self._memory.is_exceeded():
+        if not self.memory.is_exceeded():
             return
         above = set(in_use.GetParentPath().GetPrefixes())
         paths = [path for path in self._finished if path not in self._needed and path not in above]
@@ -150,7 +159,7 @@ class Stage:
         self._unload(paths)
         self._finished.clear()
         self._batch_size = max(self._batch_size // 4, SMALLEST_BATCH)
-        self._memory.give_back_what_is_free()
+        self.memory.give_back_what_is_free()
 
     def report_complaints(self, place):
         """Passes on what USD has said while values were read, once for each of its functions."""
@@ -168,7 +177,7 @@ class Stage:
         if layer == self.usd.GetRootLayer():
             return ""
         label = os.path.basename(layer.GetDisplayName() if layer.anonymous else layer.identifier)
-        return self.file_names.of(layer.identifier, f"{label} {layer.defaultPrim}")
+        return self.names.of(layer.identifier, f"{label} {layer.defaultPrim}")
 
     def _look_at_times(self, prim):
         """USD's own functions read many attributes, so every one that a prim has counts."""
@@ -182,7 +191,8 @@ class Stage:
 
     def _take_complaints(self, place):
         """A value clip may be opened as a prim is composed, or not until it is read."""
-        complaints = self._diagnostics.TakeUncoalescedDiagnostics()
+        if not (complaints := self._diagnostics.TakeUncoalescedDiagnostics()):
+            return []
         for text in sorted(filter(LOST_CLIP.search, map(_text_of, complaints))):
             self.lost_layers.refuse(place, "missing-files", text)
         complaints = [complaint for complaint in complaints if not LOST_CLIP.search(_text_of(complaint))]
@@ -223,6 +233,7 @@ class Stage:
         self.usd.LoadAndUnload([], Sdf.Path.RemoveDescendentPaths(paths))
         self._diagnostics.TakeUncoalescedDiagnostics()  # What is recomposed has been judged before.
         self._complete_prototypes.clear()
+        self._found.clear()
 
     def _settle(self, paths):
         with blaming(paths[0]):

@@ -4,7 +4,7 @@ import dataclasses
 import functools
 
 import numpy
-from pxr import Gf, Sdf, UsdGeom, UsdShade, UsdSkel
+from pxr import Gf, Sdf, Usd, UsdGeom, UsdShade, UsdSkel
 
 from composition.distinct import ACTIVE_PRIMS
 from composition.rigs import skeletons_under
@@ -38,6 +38,12 @@ class Scope:
     is_reset: bool = False
     # Why a binding or a rig above could not be loaded. It matters only if something below is drawn.
     fault: UnreadablePayload | None = None
+
+    def but(self, **changes: object) -> "Scope":
+        """As `dataclasses.replace`, in a tenth of its time."""
+        scope = object.__new__(Scope)
+        vars(scope).update(vars(self), **changes)
+        return scope
 
     def transform_at(self, time: float) -> numpy.ndarray:
         return self.motion.at(time) if self.motion else self.transform
@@ -73,6 +79,31 @@ class Traversal:
         """The same, starting with the root of a point instancer's prototype."""
         return self._walk([(root.GetPath(), scope)], root.GetPath())
 
+    def enter(self, prim: Usd.Prim, outer: Scope, may_be_undefined: bool = False) -> tuple[Usd.Prim, Scope] | None:
+        """One step of a walk: the prim as it is once loaded, and its scope. It is None if the prim is hidden."""
+        path = prim.GetPath()
+        with blaming(path):
+            prim = self._load_if_shown(prim, outer)
+            if not prim or not (may_be_undefined or prim.GetSpecifier() == Sdf.SpecifierDef):
+                return None
+            scope = self._scope_of(prim, outer)
+        if scope.fault and self.is_drawn(scope):
+            raise scope.fault
+        if self.is_drawn(scope):
+            self._stage.lost_layers.note_shown(path)
+        return prim, scope
+
+    def yields(self, prim: Usd.Prim, scope: Scope) -> bool:
+        return self.is_drawn(scope) or prim.IsInstance()
+
+    @staticmethod
+    def goes_under(prim: Usd.Prim) -> bool:
+        return not prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer)
+
+    @staticmethod
+    def may_unload(prim: Usd.Prim) -> bool:
+        return prim.HasPayload() or prim.IsInstance() or prim.IsA(UsdSkel.Root)
+
     def _children_of(self, prim, scope):
         """From the last to the first."""
         children = reversed(prim.GetFilteredChildren(ACTIVE_PRIMS))
@@ -86,19 +117,13 @@ class Traversal:
                 self._stage.finish(path)
                 continue
             prim = self._stage.usd.GetPrimAtPath(path)
-            if not outer.prototypes and (prim.HasPayload() or prim.IsInstance() or prim.IsA(UsdSkel.Root)):
+            if not outer.prototypes and self.may_unload(prim):
                 pending.append((path, None))
-            with blaming(path):
-                prim = self._load_if_shown(prim, outer)
-                if not prim or (prim.GetSpecifier() != Sdf.SpecifierDef and path != root):
-                    continue
-                scope = self._scope_of(prim, outer)
-            if scope.fault and self.is_drawn(scope):
-                raise scope.fault
-            if self.is_drawn(scope):
-                self._stage.lost_layers.note_shown(path)
-            has_children = not prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer)
-            if self.is_drawn(scope) or prim.IsInstance():
+            if not (found := self.enter(prim, outer, may_be_undefined=path == root)):
+                continue
+            prim, scope = found
+            has_children = self.goes_under(prim)
+            if self.yields(prim, scope):
                 yield prim, scope
             if has_children:
                 pending += self._children_of(self._stage.usd.GetPrimAtPath(path), scope)
@@ -150,7 +175,7 @@ class Traversal:
                 changes["skeletons"] = skeletons_under(prim)
         except UnreadablePayload as error:
             changes["fault"] = error
-        return dataclasses.replace(outer, **changes)
+        return outer.but(**changes)
 
     def _motion_of(self, xformable: UsdGeom.Xformable) -> Motion | None:
         if not xformable.TransformMightBeTimeVarying():
@@ -194,5 +219,8 @@ def purpose_of(prim, outer):
 
 def compose(first, then):
     """The product of transforms, or of stacks of them. BLAS would round it differently on another CPU."""
+    if first.ndim > 2 and then.ndim == 2:  # NumPy is fast only along a long axis.
+        terms = then[:, :, None] * numpy.ascontiguousarray(first.reshape(-1, 4).T)[:, None]
+        return (terms[0] + terms[1] + terms[2] + terms[3]).T.reshape(first.shape)
     terms = first[..., None] * then[..., None, :, :]
     return terms[..., 0, :] + terms[..., 1, :] + terms[..., 2, :] + terms[..., 3, :]

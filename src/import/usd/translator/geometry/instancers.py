@@ -4,7 +4,7 @@ import dataclasses
 import functools
 
 import numpy
-from pxr import Gf, Usd, UsdGeom
+from pxr import Gf, Usd, UsdGeom, Vt
 
 from composition.samples import sample_like
 from composition.targets import load_targets
@@ -85,7 +85,7 @@ class PointInstancer:
 
         for some in batches_of(len(members), self._is_carried or bool(self._motion)):
             batch = members[some]
-            part.GetProtoIndicesAttr().Set([0] * len(batch))
+            part.GetProtoIndicesAttr().Set(Vt.IntArray(len(batch)))
             for name, samples in self._samples.items():
                 for when, array in samples.items():
                     part.GetPrim().GetAttribute(name).Set(self._chosen(array, batch), when)

@@ -93,7 +93,7 @@ def keys_of_copies(
 ) -> Array:
     """For each copy, the keys of its transform into the space of the scope."""
     still = compose(batch.now, scope.transform)[:, None]
-    motion = scope.after(batch.now, batch.motion).motion
+    motion = (scope.motion or batch.motion) and scope.after(batch.now, batch.motion).motion
     if not motion or not (shutter := shutter_of(context, scope)).is_open:
         return still
 

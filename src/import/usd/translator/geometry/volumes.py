@@ -114,5 +114,5 @@ class Volume:
             context.cannot_read(self._prim, f"{file.path} is missing", "missing-files")
             return None
         grid, index = context.get(asset, "fieldName") or name, context.get(asset, "fieldIndex", 0)
-        label = context.stage.file_names.of(file.resolvedPath, os.path.basename(file.path))
+        label = context.stage.names.of(file.resolvedPath, os.path.basename(file.path))
         return {**locate(file.resolvedPath), "name": label, "grid": f"{grid}[{index}]" if index > 0 else grid}

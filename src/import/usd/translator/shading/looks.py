@@ -47,7 +47,6 @@ class Looks:
         self._primvars_read = {}  # By each material.
         self._known = {}
         self._written = set()
-        self._absorptions = {}  # The first of each name.
         self.overrides = {}  # For the shot, by name.
 
     def binding_of(self, prim):
@@ -121,7 +120,7 @@ class Looks:
         name = name_of(material) if material else "default"
         # It is a setting of the shot, which applies to every material of one name.
         absorption = surface.pop("absorption", None)
-        if self._absorptions.setdefault(name, absorption) != absorption:
+        if not self._context.stage.names.is_first((name, digest(absorption)), f"the material {name}"):
             name += f" ({digest(absorption)[:6]})"
         if absorption:
             self.overrides[name] = {"name": name, **absorption}

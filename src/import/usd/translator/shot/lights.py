@@ -181,7 +181,7 @@ def require_room_for_lights(context, count):
 
 def place_lights(context, lights, objects):
     """Returns the shot's lights, the files that they name, and the shapes that mesh lights are to get."""
-    lists = {key: ObjectLists(context, objects) for key in LINKS}
+    lists = {key: ObjectLists(context, objects) for key in LINKS if any(key in light.links for light, _ in lights)}
     placed, shapes = [], []
     room = 0
     lights = [(light, steadied(light, course)) for light, course in lights]

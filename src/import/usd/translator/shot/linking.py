@@ -3,8 +3,8 @@
 import bisect
 import collections
 import copy
-import dataclasses
 import re
+from typing import NamedTuple
 
 from pxr import Sdf, Usd
 
@@ -15,8 +15,7 @@ MOST_LISTS = 4096  # Of one kind.
 FOG = "fog"  # Its name as an object.
 
 
-@dataclasses.dataclass(frozen=True, slots=True)
-class Object:
+class Object(NamedTuple):
     """What a shot can name."""
 
     path: Sdf.Path  # Of the prim that draws it.

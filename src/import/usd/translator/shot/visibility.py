@@ -156,7 +156,7 @@ def _keys_of(values: Values) -> dict[str, bool]:
 
 def object_settings(context: Context, objects: Mapping[str, Values]) -> list[dict[str, Any]]:
     settings: list[dict[str, Any]] = []
-    for name, given in objects.items():
+    for name, given in filter(operator.itemgetter(1), objects.items()):
         values = _unblocked(given)
         keys = _keys_of(values)
         for primvar, (is_wish, kind, text) in UNSUPPORTED.items():

@@ -1,0 +1,33 @@
+"""Names that do not depend on where any file is, since the scene's id is made from them."""
+
+import collections
+from collections.abc import Hashable, Iterable
+
+Claim = tuple[Hashable, str, int]  # A thing, its label, and its number among those with that label.
+
+
+class Names:
+    """A thing is named by the label with which it is first used. A later thing with that label is numbered."""
+
+    def __init__(self) -> None:
+        self._by_thing: dict[Hashable, Claim] = {}
+        self._uses: collections.Counter[str] = collections.Counter()
+        self.claims: list[Claim] = []  # In the order in which they were made.
+
+    def of(self, thing: Hashable, label: str) -> str:
+        _, first_label, number = self._claim(thing, label)
+        return first_label if number == 1 else f"{first_label} @{number}"
+
+    def is_first(self, thing: Hashable, label: str) -> bool:
+        return self._claim(thing, label)[2] == 1
+
+    def adopt(self, claims: Iterable[Claim]) -> bool:
+        """Makes the claims that another process made, and returns whether they get the same names here."""
+        return all(self._claim(*claim[:2]) == claim for claim in claims)
+
+    def _claim(self, thing: Hashable, label: str) -> Claim:
+        if thing not in self._by_thing:
+            self._uses[label] += 1
+            self._by_thing[thing] = thing, label, self._uses[label]
+            self.claims.append(self._by_thing[thing])
+        return self._by_thing[thing]

@@ -1,0 +1,43 @@
+"""What the walk over a stage does with each prim that it meets."""
+
+import dataclasses
+
+from pxr import Sdf, Usd, UsdGeom, UsdRender
+
+from composition.prim_types import TypeTest
+from composition.traversal import Scope, Traversal
+from context import Context
+from prototypes import SceneWriter
+from shot.camera import Framing
+from shot.settings import check_pass
+from stream import blaming
+
+sets_the_frame = TypeTest(UsdGeom.Camera, UsdRender.Settings, UsdRender.Pass)
+
+
+@dataclasses.dataclass
+class World:
+    context: Context
+    traversal: Traversal
+    writer: SceneWriter
+    framing: Framing
+    first_settings: Sdf.Path | None = None
+
+    def add(self, prim: Usd.Prim, scope: Scope) -> bool:
+        """Returns whether the prim gives the shot a light, a camera or settings."""
+        self.context.stream.outlet.begin_turn()
+        if is_of_the_frame := sets_the_frame(prim):
+            self._add_to_frame(prim)
+        lights = len(self.writer.world.lights)
+        self.writer.add_to_world(prim, scope)
+        self.context.stage.report_complaints(prim.GetPath())
+        return is_of_the_frame or len(self.writer.world.lights) > lights
+
+    def _add_to_frame(self, prim: Usd.Prim) -> None:
+        if prim.IsA(UsdGeom.Camera):
+            self.framing.offer(prim)
+        elif prim.IsA(UsdRender.Settings):
+            self.first_settings = self.first_settings or prim.GetPath()
+        else:
+            with blaming(prim.GetPath()):
+                check_pass(self.context, prim)
