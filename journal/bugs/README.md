@@ -12,7 +12,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Hundreds of workers can swamp a small store](workers-swamp-a-small-store.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [A simulated frame on workers of 2 MB or less can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
-- [Some nests of native instances are still read very slowly](particular-nests-read-slowly.md)
 
 ## Fixed: lost data
 
@@ -275,6 +274,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [A large network took minutes to read](large-networks-read-slowly.md)
 - [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
+- [Some nests of native instances were read very slowly](particular-nests-read-slowly.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
 - [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`

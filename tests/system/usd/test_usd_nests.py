@@ -161,8 +161,26 @@ class CopiesThatMayDiffer(NestTest):
         self.assertGreater(nested.max(), 0.4)
         numpy.testing.assert_allclose(nested, self.emission(stage), atol=1e-5)
 
+    def test_an_expression_of_names_reads_each_prototype_a_few_times(self):
+        def painted(expression, levels):
+            binding = f'pathExpression collection:some:membershipExpression = "{expression}"\nrel material:binding:collection:some = [</set.collection:some>, </red>]'
+            return self.stage(prim("Xform", "set", binding, self.forest(levels), metadata=COLLECTS), glowing("red", (1, 0, 0)))
+
+        self.write_levels(square("leaf"))
+        self.assertEqual(self.info(painted("//copy_1/copy_2/leaf", 6))["instanced_triangles"], 2 * 36**6)
+        stage = painted("/set/*/copy_1?//leaf //copy_3// - //copy_12/copy_2*/leaf", 2)
+        nested = self.emission(stage)
+        for name in "1.usda", "2.usda":
+            self.write(name, (self.folder / name).read_text().replace("instanceable = true", ""))
+        self.assertGreater(nested.max(), 0.4)
+        numpy.testing.assert_allclose(nested, self.emission(stage), atol=1e-5)
+
+    def test_too_many_nested_lights_are_refused_before_they_are_placed(self):
+        self.write_levels(prim("SphereLight", "leaf"))
+        self.assert_fails(("info", self.stage(self.forest()), "--memory", "2GB"), "1,679,616 lights")
+
     def test_too_many_that_must_be_read_one_by_one_are_refused(self):
-        painted = 'pathExpression collection:some:membershipExpression = "//leaf"\nrel material:binding:collection:some = [</set.collection:some>, </red>]'
+        painted = 'pathExpression collection:some:membershipExpression = "//{isa:Cube}"\nrel material:binding:collection:some = [</set.collection:some>, </red>]'
         for leaf, binding in ('uniform token[] xformOpOrder = ["!resetXformStack!"]', ""), ("", painted):
             self.write_levels(prim("Cube", "leaf", leaf))
             stage = self.stage(prim("Xform", "set", binding, self.forest(), metadata=COLLECTS), glowing("red", (1, 0, 0)))

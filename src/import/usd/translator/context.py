@@ -20,6 +20,7 @@ class Context:
         self.time = stage.time
         self.instant = stage.time  # At which points, sizes and poses are read.
         self.shutter = lambda: Shutter(stage.time.GetValue())
+        self.uses_shutter = False
         self.request = request
         self.renders_in_acescg = False
         self.has_lighting = False  # A light, though it may give nothing at this frame.

@@ -28,7 +28,7 @@ from geometry.volumes import Volume
 from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.light_motion import own_stretch
-from shot.lights import read_light, require_room_for_lights
+from shot.lights import read_light, require_few_lights, require_room_for_lights
 from shot.linking import Object
 from shot.visibility import Visibility, alike_instances
 from shutter import in_step
@@ -331,6 +331,7 @@ class SceneWriter:
         if scope.blur_scale != 1:
             key = digest(key, scope.blur_scale)
         if key not in self._prototypes:
+            require_few_lights(sum(len(item.prototype.lights) for item in items if isinstance(item, Copies)))
             instance = root.GetPath() if scope.placements else None
             self._prototypes[key] = Space(key, instance=instance, root=root.GetPath())
             for item in items:
@@ -461,6 +462,7 @@ class SceneWriter:
                 key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
                 self._stream.write("instances", prototype=key, key_count=transforms.shape[1], transforms=transforms[..., :3], **fields, **numbers)
             numbers = {name: number + len(transforms) for name, number in numbers.items()}
+            require_few_lights(len(space.lights) + len(transforms) * len(prototype.lights))
             for light, transform in prototype.lights:
                 require_room_for_lights(self._context, (len(space.lights) + len(transforms)) * (1 + transforms.shape[1] // 16))
                 if light.links and prototype.instance:

@@ -93,4 +93,4 @@ def _find_tiles(layer, pattern):
 
 def _names_beside(path):
     package, inner = Ar.SplitPackageRelativePathInner(path)
-    return Sdf.ZipFile.Open(package).GetNames() if inner else os.listdir(os.path.dirname(path))
+    return Sdf.ZipFile.Open(package).GetFileNames() if inner else os.listdir(os.path.dirname(path))

@@ -4,6 +4,8 @@ from collections.abc import Iterator
 
 from pxr import Sdf, Usd, UsdShade
 
+from composition.path_patterns import patterns_of, progress
+
 
 def bound_material(prim: Usd.Prim, purposes: tuple[str, ...]) -> tuple[UsdShade.Material, Usd.Relationship]:
     """And its binding, for the first purpose that has one. As in USD, one for all purposes is the last resort."""
@@ -24,7 +26,7 @@ class CollectionReach:
 
     def within(self, root: Usd.Prim) -> tuple[object, ...] | None:
         """Two instances that have equal results, and one material themselves, are bound alike throughout.
-        It is None if that cannot be told, as for an expression."""
+        It is None if that cannot be told, as for an expression with a predicate."""
         path = root.GetPath()
         bindings, is_divided = [], False
         for link in _bindings_over(root):
@@ -33,7 +35,7 @@ class CollectionReach:
                 if not (members := self._members_of(link)):
                     return None
                 rules = members.rules_for(path)
-                is_divided = is_divided or path in members.inner_rules
+                is_divided = is_divided or path in members.inner_rules or bool(members.patterns)
             if link.GetPrim() == root:
                 targets = tuple(target.MakeRelativePath(path) if target.HasPrefix(path) else target for target in link.GetForwardedTargets())
                 bindings.append((link.GetName(), link.GetMetadata("bindMaterialAs"), targets, rules))
@@ -46,23 +48,25 @@ class CollectionReach:
             return None
         if (name := collection.GetCollectionPath()) not in self._members:
             self._members[name] = _Members(collection)
-        return self._members[name] if self._members[name].is_list else None
+        return self._members[name] if self._members[name].patterns is not None else None
 
 
 class _Members:
-    """A collection's rules, each of which includes or excludes a path."""
+    """A collection's rules, each of which includes or excludes a path; or else the patterns of its expression."""
 
     def __init__(self, collection: Usd.CollectionAPI) -> None:
         query = collection.ComputeMembershipQuery()
-        self.is_list = query.UsesPathExpansionRuleMap()
+        self.patterns = [] if query.UsesPathExpansionRuleMap() else patterns_of(collection.ResolveCompleteMembershipExpression())
         self._rules = query.GetAsPathExpansionRuleMap()
         self.inner_rules: dict[Sdf.Path, list[Sdf.Path]] = {}  # By each prim whose parts they treat differently.
         for path, rule in self._rules.items():
             for above in (path if rule == "explicitOnly" else path.GetParentPath()).GetPrefixes():
                 self.inner_rules.setdefault(above, []).append(path)
 
-    def rules_for(self, root: Sdf.Path) -> tuple[str | None, frozenset[tuple[Sdf.Path, str]]]:
+    def rules_for(self, root: Sdf.Path) -> tuple[object, ...]:
         """The one by which it includes a prim's descendants, if it does, and then the exceptions."""
+        if self.patterns:
+            return tuple(progress(pattern, root) for pattern in self.patterns)
         outer = (self._rules.get(path) for path in reversed([Sdf.Path.absoluteRootPath, *root.GetPrefixes()]))
         nearest = next((rule for rule in outer if rule not in (None, "explicitOnly")), "exclude")
         inner = frozenset((path.MakeRelativePath(root), self._rules[path]) for path in self.inner_rules.get(root, ()))

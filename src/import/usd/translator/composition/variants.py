@@ -51,6 +51,10 @@ class VariantChoices:
                 seen.add(prim.GetPrototype().GetPath())
             paths += [child.GetPath() for child in prim.GetFilteredChildren(ACTIVE_PRIMS)]
 
+    def offered(self) -> list[set[str]]:
+        """For each choice, the variants that have been seen. Another process may add to them."""
+        return [choice.offered for choice in self._choices]
+
     def check_all_were_found(self):
         for choice in self._choices:
             if choice.variant in choice.offered:

@@ -29,6 +29,7 @@ class Turn:
 class Report:
     turns: list[Turn] | None  # None hands the whole stretch back.
     claims: list[Claim]
+    variants: list[set[str]]
     is_animated: bool
     has_lighting: bool
     uses_shutter: bool
@@ -60,7 +61,7 @@ class Assistant:
         context.stage.report_complaints(stretch[-1].path)
         context.stage.check_packages()
         turns = self._turns if context.stream.refusals == self._refusals_handed_back else None
-        return Report(turns, context.stage.names.claims, context.stage.is_animated, context.has_lighting, context.shutter.was_used)
+        return Report(turns, context.stage.names.claims, context.stage.variants.offered(), context.stage.is_animated, context.has_lighting, context.uses_shutter)
 
     def put(self, shared: str | None, pieces: Iterable[Any]) -> None:
         self._turns[-1].records.append((shared, b"".join(pieces)))

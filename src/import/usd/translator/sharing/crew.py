@@ -102,7 +102,9 @@ class Crew:
         context = self._world.context
         self._stage.is_animated |= report.is_animated
         context.has_lighting |= report.has_lighting
-        context.shutter.was_used |= report.uses_shutter
+        context.uses_shutter |= report.uses_shutter
+        for own, offered in zip(self._stage.variants.offered(), report.variants, strict=True):
+            own |= offered
         if report.turns is None:
             self._walk_alone(self._stretches[self._next])
         for turn in report.turns or ():

@@ -23,15 +23,14 @@ class EarlyShutter:
         self._framing = Framing(context, context.request.camera)
         self._framing.choose(settings)
         self._found = self._framing.shutter() if self._framing.has_camera else None
-        self.was_used = False
 
     def __call__(self) -> Shutter:
-        self.was_used = True
+        self._context.uses_shutter = True
         self._found = self._found or self._look_ahead()
         return self._found
 
     def confirm(self, shutter: Shutter) -> None:
-        if self.was_used and shutter != self():
+        if self._context.uses_shutter and shutter != self():
             text = "a payload changes the shutter too late for what moves; name the camera, and the render settings"
             self._context.stream.unsupported("/", "motion", text)
 

@@ -21,6 +21,7 @@ from shot.linking import Link, ObjectLists
 from stream import blaming, require_finite
 
 LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
+MOST_LIGHTS = 1_000_000  # As in ../../../../shading/shot/shot.h.
 BYTES_A_LIGHT = 2048  # As Python holds it, with its text.
 TRIANGLES_A_LIGHT = 8  # These take about as much.
 LEAST_ROOM = 64 << 20
@@ -171,6 +172,11 @@ def _shapes_what_is_far(get: LightInputs, light: Light) -> bool:
     is_cut = light.beam.get("cone_angle", 180) * (1 - light.beam.get("cone_softness", 0)) < widest
     is_focused = math.cos(math.radians(min(widest, 90))) ** light.beam.get("focus", 0) < 0.99
     return bool(light.profile or is_focused or (is_cut and get.attribute("shaping:cone:angle").HasAuthoredValue()))
+
+
+def require_few_lights(count: int) -> None:
+    if count > MOST_LIGHTS:
+        raise ValueError(f"its instances come to {count:,} lights, and the limit is {MOST_LIGHTS:,}")
 
 
 def require_room_for_lights(context, count):
