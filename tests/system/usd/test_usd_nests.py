@@ -177,7 +177,7 @@ class CopiesThatMayDiffer(NestTest):
 
     def test_too_many_nested_lights_are_refused_before_they_are_placed(self):
         self.write_levels(prim("SphereLight", "leaf"))
-        self.assert_fails(("info", self.stage(self.forest()), "--memory", "2GB"), "1,679,616 lights")
+        self.assert_fails(("bake", self.stage(self.forest()), "-o", "baked", "--memory", "2GB"), "1,679,616 lights")
 
     def test_too_many_that_must_be_read_one_by_one_are_refused(self):
         painted = 'pathExpression collection:some:membershipExpression = "//{isa:Cube}"\nrel material:binding:collection:some = [</set.collection:some>, </red>]'
