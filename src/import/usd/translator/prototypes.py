@@ -2,7 +2,6 @@
 
 import dataclasses
 import hashlib
-import itertools
 from collections.abc import Iterable
 
 import numpy
@@ -29,7 +28,7 @@ from geometry.volumes import Volume
 from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.light_motion import own_stretch
-from shot.lights import read_light, require_room_for_lights
+from shot.lights import read_light, require_few_lights, require_room_for_lights
 from shot.linking import Object
 from shot.visibility import Visibility, alike_instances
 from shutter import in_step
@@ -100,13 +99,9 @@ class SceneWriter:
         self._collections = CollectionReach()
         self._copies = CopyCounter()
         self._particular = set()  # The roots of the prototypes that depend on more than their traits.
-        self._light_shapes = itertools.count()
         self.world = Space(None)
         self.objects = {}  # By name.
-
-    @property
-    def material_overrides(self):
-        return list(self._looks.overrides.values())
+        self.overrides = self._looks.overrides
 
     def add_to_world(self, prim, scope):
         for item in self._items_of(prim, scope):
@@ -217,7 +212,7 @@ class SceneWriter:
         if shared not in self._identities:
             self._identities[shared] = identity_of(self._context.stage, instance)
         placements = (*scope.placements, scope)
-        scope = dataclasses.replace(scope, placements=placements, visibility=scope.visibility.for_prototype())
+        scope = scope.but(placements=placements, visibility=scope.visibility.for_prototype())
         return self._prototype(instance, self._identities[shared], scope, self._traversal.under)
 
     def _instances_of(self, prim, scope):
@@ -336,6 +331,7 @@ class SceneWriter:
         if scope.blur_scale != 1:
             key = digest(key, scope.blur_scale)
         if key not in self._prototypes:
+            require_few_lights(sum(len(item.prototype.lights) for item in items if isinstance(item, Copies)))
             instance = root.GetPath() if scope.placements else None
             self._prototypes[key] = Space(key, instance=instance, root=root.GetPath())
             for item in items:
@@ -418,7 +414,10 @@ class SceneWriter:
         """Returns the field by which its triangles reach that light."""
         if not (light := surface.looks[0].light):
             return {}
-        light = dataclasses.replace(light, shape=next(self._light_shapes))
+        path = surface.prim.GetPath()
+        # Every process that reads this prototype gives it the same number.
+        name = digest(space.key, _within(path, space.root) if space.root else str(path))
+        light = dataclasses.replace(light, shape=int(name[:12], 16))
         space.lights.append((light, IN_PLACE))
         return {"light_shape": light.shape}
 
@@ -463,6 +462,7 @@ class SceneWriter:
                 key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
                 self._stream.write("instances", prototype=key, key_count=transforms.shape[1], transforms=transforms[..., :3], **fields, **numbers)
             numbers = {name: number + len(transforms) for name, number in numbers.items()}
+            require_few_lights(len(space.lights) + len(transforms) * len(prototype.lights))
             for light, transform in prototype.lights:
                 require_room_for_lights(self._context, (len(space.lights) + len(transforms)) * (1 + transforms.shape[1] // 16))
                 if light.links and prototype.instance:

@@ -21,6 +21,7 @@ from shot.linking import Link, ObjectLists
 from stream import blaming, require_finite
 
 LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
+MOST_LIGHTS = 1_000_000  # As in ../../../../shading/shot/shot.h.
 BYTES_A_LIGHT = 2048  # As Python holds it, with its text.
 TRIANGLES_A_LIGHT = 8  # These take about as much.
 LEAST_ROOM = 64 << 20
@@ -173,6 +174,11 @@ def _shapes_what_is_far(get: LightInputs, light: Light) -> bool:
     return bool(light.profile or is_focused or (is_cut and get.attribute("shaping:cone:angle").HasAuthoredValue()))
 
 
+def require_few_lights(count: int) -> None:
+    if count > MOST_LIGHTS:
+        raise ValueError(f"its instances come to {count:,} lights, and the limit is {MOST_LIGHTS:,}")
+
+
 def require_room_for_lights(context, count):
     room = max(context.request.memory, LEAST_ROOM)
     if count * BYTES_A_LIGHT > room:
@@ -181,7 +187,7 @@ def require_room_for_lights(context, count):
 
 def place_lights(context, lights, objects):
     """Returns the shot's lights, the files that they name, and the shapes that mesh lights are to get."""
-    lists = {key: ObjectLists(context, objects) for key in LINKS}
+    lists = {key: ObjectLists(context, objects) for key in LINKS if any(key in light.links for light, _ in lights)}
     placed, shapes = [], []
     room = 0
     lights = [(light, steadied(light, course)) for light, course in lights]
