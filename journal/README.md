@@ -174,6 +174,7 @@ the commits that it cites.
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
 | [bulk-data](bulk-data.md) | How do images and uploads avoid the leader's loop? | Through a gateway on every coordinator. | A 4K fetch takes 0.04 s of that loop, down from 0.21 |
+| [light-paths](light-paths.md) | How does a ray that stands for several lobes follow a light path expression? | Two states for each channel, and chance after the first division. | Every partition adds up to an unchanged beauty |
 | [passes](passes.md) | How is light divided into diffuse and specular, with no extra rays? | Each ray carries the share that the first surface gave it. | The passes add up to the beauty exactly |
 | [colour-spaces](colour-spaces.md) | What is rendered in which space? | Colours are baked in Rec. 709, and converted as they are shaded. OpenColorIO acts on the client. | - |
 | [exr-output](exr-output.md) | How soon after the last sample is the file written? | Keepers compress tiles, and the client appends them during the frame. | 0.05 to 0.07 s added to a 4K frame on a local farm |

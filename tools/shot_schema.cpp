@@ -135,7 +135,8 @@ Json schema_of(Rule rule) {
     if (rule.may_be_wide) channels["items"].erase("minimum");
     return {{"anyOf", {schema_of<float>(rule), channels}}};
   } else if constexpr (Is<Value, Aovs>) {
-    return list_of({{"enum", shot_fields::kAovNames}});
+    const Json of_paths = {{"type", "string"}, {"pattern", R"(^[\w-]+(_\*$|(_\*)?=))"}};
+    return list_of({{"anyOf", {{{"enum", aov_names()}}, of_paths}}});
   } else if constexpr (Is<Value, std::optional<PixelRect>>) {
     Json ends = schema_of<std::array<uint32_t, 4>>(rule);
     ends["type"] = {"array", "null"};

@@ -59,6 +59,11 @@ struct Frame {
     return receiver;
   }
 
+  // Those of the rays that leave a path's landing by that event.
+  PathStates states_after(const PathRay& path, PathEvent event) const {
+    return film.paths() ? film.paths()->after(path.states, event) : PathStates{};
+  }
+
   // A ray's own bits decide whether it passes a soft cut-out. With next to no pixel filter, all of
   // a pixel's samples cast the same rays, and these 15 bits then tell them apart.
   uint16_t salt_of(uint32_t sample) const {

@@ -131,8 +131,9 @@ void ShotOptions::add_to(CLI::App& command) {
         const std::vector<uint32_t> ends = parse_pixels(text, "X0,Y0,X1,Y1", ',', 0);
         crop_ = {ends[0], ends[1], ends[2], ends[3]};
       });
-  add("--aovs", fmt::format("{},", fmt::join(shot_fields::kAovNames, "|")),
-      "Extra channels, with commas between", [this](Text text) { aovs_ = parse_aovs(text); });
+  add("--aovs", fmt::format("{},", fmt::join(aov_names(), "|")),
+      "Extra layers, with commas between. NAME=EXPRESSION is a light path expression, and a name "
+      "such as direct_* gives a layer for each light group", [this](Text text) { aovs_ = parse_aovs(text); });
 }
 
 const Bytes& ShotOptions::file_text() const {

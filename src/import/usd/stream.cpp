@@ -100,6 +100,7 @@ class StreamReader {
                           .is_animated = fields["is_animated"].boolean_or(false)};
     blaming(record.place(), [&] { light_shapes_.give_to(imported.shot, fields["light_shapes"]); });
     check_shot(imported.shot, record.place());
+    for (const Json& layer : fields["light_paths"].elements()) add_layer(layer, imported.shot);
     std::map<std::string, Json> files;
     for (const Json& file : fields["files"].elements()) files.emplace(file["name"].text(), file);
     std::map<std::pair<std::string, ShotFile>, std::string> stored;
@@ -114,6 +115,18 @@ class StreamReader {
 
  private:
   static constexpr size_t kMostTasks = 256;
+
+  void add_layer(const Json& layer, Shot& shot) {
+    Aovs aovs = shot.aovs;
+    const std::string item = layer["item"].text();
+    try {
+      shot.aovs.add(item);
+      check_layers(shot, "it is left out");
+    } catch (const BadInput& error) {
+      warnings_.unsupported(Unsupported::kLightPathExpressions, layer["place"].text(), error.what());
+      shot.aovs = std::move(aovs);
+    }
+  }
 
   std::string store(const Json& file, ShotFile kind, const std::string& place) {
     const IesScale scale =

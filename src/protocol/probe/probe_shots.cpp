@@ -42,7 +42,8 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
   shot.color_space = ColorSpace::kAcescg;
   shot.overscan = {1, 2};
   shot.transparent_sky = shot.half_floats = true;
-  for (bool Aovs::*flag : shot_fields::kAovFlags) shot.aovs.*flag = true;
+  for (const AovFlag& flag : kAovFlags) shot.aovs.*flag.is_on = true;
+  shot.aovs.paths = {"direct_*", "coat", "late=C.+[D'sheen'][O<L.'key'>]"};
   shot.planar_depth = true;
   shot.camera.shift = {0.02, -0.01};
   shot.camera.pixel_aspect = 1.1;

@@ -58,7 +58,7 @@ struct PathRecord {
     part.if_set(high(hit.site), high(hit.primitive), high(hit.instance));
     part.if_set(high(search.site));
     part.if_set(path.ray.excess);
-    part.if_set(path.passes);
+    part.if_set(path.states.shares, path.states.red);
     part.if_set(path.panes, path.charged_panes, high(path.bounce));
     part.if_set(path.behind);
     part.if_set(path.role, path.retrace.distance, path.retrace.label.group);
@@ -82,6 +82,7 @@ struct PathRecord {
     part.when(path.retrace.label.has_small_credit);
     part.if_set(path.crossings);
     part.when(path.leaves_fibre);
+    part.if_set(path.states.others);
   }
 
   Progress search;
@@ -104,13 +105,14 @@ struct ShadowRecord {
 
     part.if_set(high(search.site));
     part.if_set(shadow.ray.excess);
-    part.if_set(shadow.passes);
+    part.if_set(shadow.states.shares, shadow.states.red);
     part.when(shadow.met_sheets);
     part.if_set(shadow.step.lift, shadow.step.length);
     part.if_set(shadow.label.blockers);
     part.when(shadow.label.has_small_credit);
     part.if_set(shadow.cut_threads);
     part.when(shadow.leaves_fibre);
+    part.if_set(shadow.states.others);
   }
 
   Progress search;
@@ -279,7 +281,7 @@ Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& 
 [[gnu::flatten]] uint64_t RayRecord::fingerprint(const ShadowRay& shadow) {
   ShadowRecord<ShadowRay> record{.shadow = shadow};
   record.shadow.light = {};
-  record.shadow.passes = {};
+  record.shadow.states = {};
   record.shadow.label.group = 0;
   record.shadow.met_sheets = false;
   return sparse::hash(record);

@@ -2,7 +2,7 @@
 
 #include "base/math/rgb.h"
 #include "base/name_id.h"
-#include "render/path/pass_split.h"
+#include "render/path/path_states.h"
 #include "shading/lights/light_groups.h"
 
 // What shading gives to the film.
@@ -12,7 +12,7 @@ namespace ferry {
 struct Contribution {
   Rgb color;
   LightGroup group = 0;
-  PassSplit passes;
+  PathStates states;
   // Zero, unless it is the indirect light of a shot with a clamp. It is then one more than its
   // sample.
   uint32_t clamped_sample = 0;

@@ -48,19 +48,26 @@ FilmLayout::FilmLayout(const Shot& shot) : groups_(shot), has_mattes_(shot.aovs.
     ungrouped_ += static_cast<uint32_t>(layer.letters.size());
   }
 
-  if (aovs.diffuse || aovs.specular || aovs.emission) {
-    first_of_passes_ = ungrouped_;
-    ungrouped_ += kSumsOfPasses;
-  }
-  if (aovs.diffuse) add_channels("diffuse", "RGB", Source::kMean, first_of_passes_ + kDiffuse);
-  if (aovs.specular) add_channels("specular", "RGB", Source::kMean, first_of_passes_ + kSpecular);
-  if (aovs.emission) add_channels("emission", "RGB", Source::kEmission, 0);
+  add_path_layers(aovs);
 
-  const auto group_count = static_cast<LightGroup>(groups_.names().size());
-  channel_count_ = ungrouped_ + 3 * (group_count - 1);
+  summed_groups_ = aovs.light_groups ? static_cast<uint32_t>(groups_.names().size()) : 1;
+  channel_count_ = ungrouped_ + 3 * (summed_groups_ - 1);
   FERRY_ASSERT(channel_count_ <= kMaxChannels);
-  for (LightGroup group = 0; group < group_count && aovs.light_groups; ++group)
+  for (LightGroup group = 0; group != summed_groups_ && aovs.light_groups; ++group)
     add_channels("light_" + groups_.names()[group], "RGB", Source::kMean, first_of(group));
+}
+
+void FilmLayout::add_path_layers(const Aovs& aovs) {
+  first_of_paths_ = ungrouped_;
+  const std::vector<PathLayer> layers = path_layers_of(aovs, groups_.names());
+  if (layers.empty()) return;
+  paths_ = std::make_shared<const PathLayers>(layers, groups_);
+  if (aovs.diffuse) add_channels("diffuse", "RGB", Source::kMean, first_of_paths_ + kDiffuse);
+  if (aovs.specular) add_channels("specular", "RGB", Source::kMean, first_of_paths_ + kSpecular);
+  if (aovs.emission) add_channels("emission", "RGB", Source::kEmission, 0);
+  for (uint32_t i = aovs.has_passes() ? 2 : 0; i < layers.size(); ++i)
+    add_channels(layers[i].name, "RGB", Source::kMean, first_of_paths_ + 3 * i);
+  ungrouped_ += 3 * static_cast<uint32_t>(layers.size());
 }
 
 void FilmLayout::add_channels(std::string_view layer, std::string_view letters, Source source,
@@ -86,18 +93,9 @@ uint32_t FilmLayout::add_first_hit(const FirstHit& hit, Sum* pixel) const {
   return next;
 }
 
-void FilmLayout::add_to_passes(const Contribution& light, Sum* passes) {
-  if (light.passes.is_emission()) return;
-  for (int i = 0; i < 3; ++i) {
-    const Sum diffuse = to_sum(light.color[i] * light.passes.diffuse_share(i));
-    passes[kDiffuse + i] += diffuse;
-    passes[kSpecular + i] += to_sum(light.color[i]) - diffuse;
-  }
-}
-
 Sum FilmLayout::beauty(const Sum* pixel, uint32_t channel) const {
   Sum total = 0;
-  for (size_t group = 0; group < groups_.names().size(); ++group)
+  for (size_t group = 0; group < summed_groups_; ++group)
     total += pixel[first_of(static_cast<LightGroup>(group)) + channel];
   return total;
 }
@@ -107,7 +105,7 @@ void FilmLayout::develop(const Sum* pixel, uint32_t samples, std::span<float> va
     return weight > 0 ? static_cast<float>(static_cast<double>(sum) / weight) : 0;
   };
   const double all = samples * 0x1p40;
-  const Sum* passes = pixel + first_of_passes_;
+  const Sum* passes = pixel + first_of_paths_;
   for (size_t place = 0; place < channels_.size(); ++place) {
     const uint32_t i = channels_[place].index;
     float& value = values[place];

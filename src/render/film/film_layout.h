@@ -1,28 +1,15 @@
 #pragma once
 
-#include <immintrin.h>
-
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/error.h"
-#include "render/film/contribution.h"
 #include "render/film/mattes.h"
+#include "render/film/path_layers.h"
 
 namespace ferry {
-
-// A multiple of 2^-40. Integers add up to the same total in any order and any grouping, which is
-// what lets a pixel's samples be summed on many machines.
-using Sum = __int128;
-
-// Rounds to the nearest. What is not a number counts as nothing, and the rest is kept within 2^50,
-// so that 2^36 contributions cannot overflow.
-inline Sum to_sum(float value) {
-  const float scaled = value * 0x1p40f;
-  if (std::abs(scaled) < 0x1p62f) return _mm_cvtss_si64(_mm_set_ss(scaled));
-  return std::isnan(scaled) ? 0 : static_cast<Sum>(clamp(scaled, -0x1p90f, 0x1p90f));
-}
 
 // Which sums a pixel has, and which channels of the image are developed from them. The sums are, in
 // order and where the shot asks for them:
@@ -30,6 +17,7 @@ inline Sum to_sum(float value) {
 //   the default group's light, and alpha
 //   the layers that describe the first hit, such as the albedo
 //   the diffuse and the specular light of all groups
+//   the light of each further path expression
 //   each further group's light
 //
 // The beauty is the total of the groups, and the emission pass is what the other two passes leave
@@ -39,8 +27,7 @@ class FilmLayout {
   // Raise it if a shot's sums change their order, scale or meaning. Finished images are kept as
   // sums, so a version that raises it should go on developing the formats before.
   static constexpr uint8_t kFormat = 1;
-  static constexpr uint32_t kMaxChannels = 19 + 3 * LightGroups::kMost;
-  static constexpr uint32_t kSumsOfPasses = 6;
+  static constexpr uint32_t kMaxChannels = 13 + 3 * (LightGroups::kMost + PathAutomaton::kMostLayers);
 
   struct Channel {
     enum class Source {
@@ -59,7 +46,11 @@ class FilmLayout {
 
   const LightGroups& groups() const { return groups_; }
   bool has_mattes() const { return has_mattes_; }
-  bool has_passes() const { return first_of_passes_ != 0; }
+  // Null unless the shot has passes or light path expressions.
+  const std::shared_ptr<const PathLayers>& paths() const { return paths_; }
+  uint32_t sums_of_paths() const { return ungrouped_ - first_of_paths_; }
+  // How many groups have sums of their own. It is all of them, or else one for all.
+  uint32_t summed_groups() const { return summed_groups_; }
   // The number of sums.
   uint32_t channel_count() const { return channel_count_; }
   // The most memory that a pixel of a unit takes.
@@ -69,13 +60,11 @@ class FilmLayout {
   uint32_t add_light(const Contribution& light, Sum* pixel) const {
     const uint32_t first = first_of(light.group);
     for (int i = 0; i < 3; ++i) pixel[first + i] += to_sum(light.color[i]);
-    if (!has_passes() || light.passes.is_emission()) return first + 3;
-    add_to_passes(light, pixel + first_of_passes_);
-    return max(first + 3, first_of_passes_ + kSumsOfPasses);
+    if (!paths_) return first + 3;
+    paths_->add_light(light, pixel + first_of_paths_);
+    return max(first + 3, ungrouped_);
   }
   uint32_t add_first_hit(const FirstHit& hit, Sum* pixel) const;
-  // Adds only to the diffuse and the specular sums, which start at `passes`.
-  static void add_to_passes(const Contribution& light, Sum* passes);
 
   const std::vector<Channel>& channels() const { return channels_; }
   // Gives the value of each of those channels.
@@ -85,17 +74,20 @@ class FilmLayout {
   struct HitLayer;
 
   uint32_t first_of(LightGroup group) const {
-    return group == 0 ? 0 : ungrouped_ + 3 * (group - 1);
+    return group == 0 || summed_groups_ == 1 ? 0 : ungrouped_ + 3 * (group - 1);
   }
   void add_channels(std::string_view layer, std::string_view letters, Channel::Source source,
                     uint32_t first_index);
+  void add_path_layers(const Aovs& aovs);
   Sum beauty(const Sum* pixel, uint32_t channel) const;
 
   LightGroups groups_;
   bool has_mattes_;
   std::vector<const HitLayer*> hit_layers_;
   std::vector<Channel> channels_;
-  uint32_t first_of_passes_ = 0;
+  std::shared_ptr<const PathLayers> paths_;
+  uint32_t first_of_paths_;
+  uint32_t summed_groups_;
   uint32_t ungrouped_;  // The sums before those of the second group.
   uint32_t channel_count_;
 };

@@ -3,22 +3,24 @@
 namespace ferry {
 namespace {
 
-constexpr uint32_t kFirstOfPasses = 3;
+constexpr uint32_t kFirstOfPaths = 3;
 
 }  // namespace
 
 IndirectClamp::IndirectClamp(const Shot& shot) : limit_(to_float(shot.clamp)) {
   if (shot.clamp == 0) return;
   const FilmLayout film(shot);
-  group_count_ = static_cast<uint32_t>(film.groups().names().size());
-  sums_of_passes_ = film.has_passes() ? FilmLayout::kSumsOfPasses : 0;
-  channel_count_ = 3 * group_count_ + sums_of_passes_;
+  group_count_ = film.summed_groups();
+  paths_ = film.paths();
+  sums_of_paths_ = film.sums_of_paths();
+  has_passes_ = shot.aovs.has_passes();
+  channel_count_ = 3 * group_count_ + sums_of_paths_;
   sums_of_hits_ = film.channel_count() - channel_count_;
 }
 
 void IndirectClamp::add_light(const Contribution& light, Sum* sample) const {
   for (int i = 0; i < 3; ++i) sample[first_of(light.group) + i] += to_sum(light.color[i]);
-  if (sums_of_passes_ > 0) FilmLayout::add_to_passes(light, sample + kFirstOfPasses);
+  if (paths_) paths_->add_light(light, sample + kFirstOfPaths);
 }
 
 void IndirectClamp::add_sample(const Sum* sample, Sum* pixel) const {
@@ -50,8 +52,12 @@ void IndirectClamp::add_scaled(const Sum* sample, uint32_t channel, double scale
   Sum of_groups = 0;
   for (uint32_t group = 0; group < group_count_; ++group)
     add_part(first_of(group) + channel, of_groups);
-  Sum of_passes = 0;
-  for (uint32_t i = channel; i < sums_of_passes_; i += 3) add_part(kFirstOfPasses + i, of_passes);
+  Sum of_paths = 0;
+  for (uint32_t layer = 0; 3 * layer < sums_of_paths_; ++layer) {
+    // Only the two passes are known to share no light.
+    if (layer != 1 || !has_passes_) of_paths = 0;
+    add_part(kFirstOfPaths + 3 * layer + channel, of_paths);
+  }
 }
 
 }  // namespace ferry

@@ -102,7 +102,7 @@ struct PathRay {
   Role role = Role::kPath;
   Sight lobe = Sight::kDiffuse;  // What scattered it, if the shot hides objects from some lobes.
   LinkClass unlinked = 0;        // That of the object that it left, among the sets of receivers.
-  PassSplit passes;
+  PathStates states;
   SolidStack solids;  // Those that it is inside.
   CountedLights counted_lights;
   // How far behind its origin it last scattered, if it competes with light sampling. Or else
@@ -190,7 +190,7 @@ struct ShadowRay {
 
   Ray ray;
   RayKey key;
-  PassSplit passes;
+  PathStates states;
   float distance = 0;
   Rgb light;  // Added to the pixel unless something lies before `distance`.
   LightLabel label;

@@ -22,6 +22,7 @@ inline constexpr uint32_t kCollisionNumbers = 2562;
 inline constexpr uint32_t kWalkNumbers = 3073;
 inline constexpr uint32_t kRoundingNumbers = 3074;
 inline constexpr uint32_t kNetworkNumbers = 3585;
+inline constexpr uint32_t kLobeNumbers = 3586;
 // Those serve for 256 vertices and panes. A longer path takes a new set of groups for each 256.
 inline constexpr int kBitsOfNumbers = 12;
 // Each step of a walk, and each crossing in a volume, takes a set beyond all those.

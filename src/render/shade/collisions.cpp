@@ -76,7 +76,7 @@ Mask Collisions::sample_lights(Texturing& texturing) const {
     const PathRay& path = *packet_.paths[lane];
     const ShadowRay shadow{.ray = {in_lane(onward_.origin, lane), in_lane(light.direction, lane),
                                    in_lane(onward_.excess, lane)},
-                           .passes = passes_in_medium(frame_, path),
+                           .states = frame_.states_after(path, PathEvent::kVolume),
                            .distance = light.distance[lane],
                            .light = in_lane(arriving, lane) * weight};
     packet_.result(lane).shadows.push_back(shadow);
@@ -121,7 +121,7 @@ void Collisions::scatter(Mask lanes, WideVec2 u, const PerLane<Throughput>& thro
     next.cone_width = ShortFloat(packet_.cone_width[lane]);
     next.cone_spread = ShortFloat(cone_spread[lane]);
     next.unlinked = static_cast<LinkClass>(unlinked_[lane]);
-    next.passes = passes_in_medium(frame_, path);
+    next.states = frame_.states_after(path, PathEvent::kVolume);
     next.solids = path.solids;
     if (frame_.has_unshaded_lights) next.counted_lights = CountedLights::just_sampled();
     if (frame_.objects.has_forks()) next.lobe = Sight::kMedium;

@@ -68,7 +68,7 @@ Mask MediumScattering::sample_lights(Texturing& texturing) const {
                           (light.pdf[lane] * chosen[lane].probability);
     const ShadowRay shadow{
         .ray = {points[lane].from.origin, direction, points[lane].from.excess},
-        .passes = passes_in_medium(frame_, path),
+        .states = frame_.states_after(path, PathEvent::kVolume),
         .distance = light.distance[lane],
         .light = in_lane(scattered_, lane) * frame_.colors(radiance) * to_float(factor)};
     packet_.result(lane).shadows.push_back(shadow);
@@ -102,7 +102,7 @@ void MediumScattering::sample_phase() const {
         ShortFloat(path.cone_width.value() + footprint_spread(frame_, path) * to_float(distance));
     next.cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness);
     next.unlinked = unlinked_;
-    next.passes = passes_in_medium(frame_, path);
+    next.states = frame_.states_after(path, PathEvent::kVolume);
     if (frame_.has_unshaded_lights) next.counted_lights = CountedLights::just_sampled();
     if (frame_.objects.has_forks()) next.lobe = Sight::kMedium;
   }

@@ -4,12 +4,6 @@
 
 namespace ferry {
 
-// Light that a medium scatters straight to the camera has met no surface, so it counts as emission.
-inline PassSplit passes_in_medium(const Frame& frame, const PathRay& path) {
-  if (path.bounce > 0 || !frame.film.has_passes()) return path.passes;
-  return PassSplit::emission();
-}
-
 // What a medium adds along the rays of a packet, between their origins and where they have landed.
 //
 // Every ray is shaded at its landing, dimmed by the medium, and also lights one point in the medium

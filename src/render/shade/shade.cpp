@@ -357,14 +357,15 @@ void Shader::add_emission(const Packet& packet, int lane, Rgb light,
                           const LightTraits& traits) const {
   Landing& landing = *packet.landings[lane];
   const PathRay& path = *landing.path;
-  const auto add = [&](float factor, PassSplit passes) {
-    landing.scatter.add_light({light * factor, traits.group, passes,
+  const auto add = [&](float factor, PathStates states) {
+    if (!traits.is_of_the_shot) states.end_in_glow();
+    landing.scatter.add_light({light * factor, traits.group, states,
                                frame_.clamp.mark(path.key.sample, path.scatterings() >= 2)});
   };
-  add(traits.factor_along(path.kind()), path.bounce == 0 ? PassSplit::emission() : path.passes);
+  add(traits.factor_along(path.kind()), path.states);
   if (path.specular_share == 0) return;
   add(traits.specular_surplus() * static_cast<float>(path.specular_share) / 255,
-      path.scatterings() == 1 ? PassSplit{} : path.passes);
+      path.scatterings() == 1 ? path.states.without_diffuse() : path.states);
 }
 
 // For a landing of a ray from the camera.

@@ -18,7 +18,7 @@ struct LaneTexturing {
 
 // What a shadow ray brings if nothing is in its way.
 inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
-  return {shadow.light, shadow.label.group, shadow.passes,
+  return {shadow.light, shadow.label.group, shadow.states,
           frame.clamp.mark(shadow.key.sample, shadow.label.is_indirect)};
 }
 
@@ -33,6 +33,7 @@ inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
   const LightTraits& traits = light.origin.traits;
   shadow.key = landing.path->key;
   shadow.label = {traits.group, landing.path->scatterings() > 0, traits.blockers};
+  if (frame.film.paths() && !traits.is_of_the_shot) shadow.states.end_in_glow();
   bool has_page = true;
   if (light.origin.texture != nullptr) {
     const std::optional<Rgb> texel = textures.texturing.look_up(textures.lane, light.origin);

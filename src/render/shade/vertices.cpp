@@ -170,17 +170,44 @@ WideRay Vertices::spawn(const WideVec3& direction) const {
           select(retreats, back.excess, stepped.excess)};
 }
 
-// At the first surface the light is divided as the lobes' values are. A delta lobe is all specular.
-PerLane<PassSplit> Vertices::split_into_passes(Mask spread, const WideVec3& wi,
-                                               auto whole_value) const {
-  PerLane<PassSplit> splits{};
-  if (!frame_.film.has_passes()) return splits;
-  for (const int lane : packet_.live) splits[lane] = packet_.paths[lane]->passes;
-  if (const Mask first = spread && packet_.bounce == 0; any(first)) {
-    const WideRgb share = bsdf_.evaluate_diffuse(wi) / whole_value();
-    for (const int lane : first) splits[lane] = PassSplit::scattered(in_lane(share, lane));
+// For the lanes whose rough lobes have scattered toward `wi`. The others keep their path's states,
+// and so does the way out of a walk, since the way in was its event.
+PerLane<PathStates> Vertices::states_toward(Mask lanes, const WideVec3& wi, int draw_from,
+                                            auto diffuse_share) const {
+  const PathLayers& layers = *frame_.film.paths();
+  PerLane<PathStates> states;
+  for (int lane = 0; lane < kLaneCount; ++lane) states[lane] = packet_.paths[lane]->states;
+  lanes = lanes && gather([&](int lane) {
+            return packet_.paths[lane]->role != PathRay::Role::kWalk &&
+                   !layers.are_settled(states[lane]);
+          });
+  for (const int lane : lanes&& hair_) states[lane] = layers.after(states[lane], PathEvent::kHair);
+  if (!any(lanes && !hair_)) return states;
+  const WideRgb diffuse = diffuse_share();
+  const auto [coat, sheen] = layers.tells_reflections_apart() ? bsdf_.shares_of_coat_and_sheen(wi)
+                                                              : std::array<WideRgb, 2>{};
+  const std::array<Floats, 4> u = draw(kLobeNumbers);
+  for (const int lane : lanes && !hair_) {
+    const LobeShares lobes{wi.z[lane] < 0, in_lane(diffuse, lane), in_lane(coat, lane),
+                           in_lane(sheen, lane)};
+    states[lane] = layers.after(states[lane], lobes, {u[draw_from][lane], u[draw_from + 1][lane]});
   }
-  return splits;
+  return states;
+}
+
+PerLane<PathStates> Vertices::states_after(Mask lanes, const BsdfSamples& sample,
+                                           Mask is_diffuse) const {
+  PerLane<PathStates> states = states_toward(lanes && sample.pdf > 0, sample.wi, 2, [&] {
+    if (frame_.objects.tells_lobes_apart())
+      return WideRgb::gray(select(is_diffuse, Floats(1), Floats(0)));
+    return bsdf_.evaluate_diffuse(sample.wi) / bsdf_.evaluate(sample.wi).value;
+  });
+  for (const int lane : lanes && !(sample.pdf > 0)) {
+    const PathEvent mirror = sample.is_of_coat[lane] ? PathEvent::kSmoothCoat : PathEvent::kMirror;
+    states[lane] = frame_.states_after(*packet_.paths[lane],
+                                       sample.wi.z[lane] < 0 ? PathEvent::kSmoothGlass : mirror);
+  }
+  return states;
 }
 
 // Takes out of `value` the lobes that each light does not light. Returns the lanes in which no ray
@@ -278,13 +305,16 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
     rays.excess = select(lifted, above.excess, rays.excess);
   }
   const Mask moved = (wi.z < 0 || lifted || retreats) && light.distance < kInfinity;
-  const PerLane<PassSplit> passes =
-      split_into_passes(lit, wi, [&] { return bsdf.value / on_diffuse; });
+  std::optional<PerLane<PathStates>> states;
+  if (frame_.film.paths()) {
+    states = states_toward(lit, wi, 0,
+                           [&] { return bsdf_.evaluate_diffuse(wi) / (bsdf.value / on_diffuse); });
+  }
   uint32_t lacking = 0;
   for (const int lane : lit && !is_black(arriving)) {
     ShadowRay& shadow = packet_.result(lane).shadows.emplace_back();
     copy_lane(rays, lane, shadow.ray);
-    shadow.passes = passes[lane];
+    if (states) shadow.states = (*states)[lane];
     shadow.distance = light.distance[lane];
     shadow.light = in_lane(arriving, lane);
     shadow.leaves_fibre = hair_[lane];
@@ -337,8 +367,8 @@ Mask Vertices::sample_bsdfs(Mask glowing) const {
   const Mask charged =
       Mask(frame_.media.scatter()) || bsdf_.spreads() || (glowing && 0 < packet_.bounce);
   for (const int lane : goes_on&& crosses) cross_pane(lane, throughput[lane], charged[lane]);
-  const PerLane<PassSplit> passes =
-      split_into_passes(sample.pdf > 0, sample.wi, [&] { return bsdf_.evaluate(sample.wi).value; });
+  std::optional<PerLane<PathStates>> states;
+  if (frame_.film.paths()) states = states_after(goes_on, sample, is_diffuse);
   Floats specular = 0;
   if (frame_.lights.has_lobe_factors()) {
     specular = select(
@@ -356,10 +386,8 @@ Mask Vertices::sample_bsdfs(Mask glowing) const {
     next.cone_spread = ShortFloat(cone_spread[lane]);
     next.receiver_normal = static_cast<uint16_t>(receiver_normal_[lane]);
     next.unlinked = static_cast<LinkClass>(unlinked_[lane]);
-    next.passes = passes[lane];
+    if (states) next.states = (*states)[lane];
     if (frame_.objects.has_forks()) next.lobe = sight_of(is_diffuse[lane], sample.wi.z[lane]);
-    if (frame_.objects.tells_lobes_apart() && frame_.film.has_passes() && next.bounce == 1)
-      next.passes = PassSplit::scattered(Rgb::gray(is_diffuse[lane] ? 1 : 0));
     if (frame_.has_media) next.solids = solids_toward(lane, sample.wi.z[lane]);
     if (frame_.has_unshaded_lights)
       next.counted_lights = counted_toward(lane, sample.wi.z[lane], sample.pdf[lane] > 0);
@@ -381,8 +409,7 @@ void Vertices::go_under(int lane, Vec3f direction, Throughput throughput) const 
   next.cone_width = ShortFloat(packet_.cone_width[lane]);
   next.cone_spread = path.cone_spread;
   next.solids = path.solids;
-  if (frame_.film.has_passes())
-    next.passes = path.bounce == 0 ? PassSplit::scattered(Rgb::gray(1)) : path.passes;
+  next.states = frame_.states_after(path, PathEvent::kSubsurface);
 }
 
 Mask Vertices::panes() const { return !is_black(bsdf_.straight_through()); }
@@ -394,13 +421,17 @@ void Vertices::cross_panes(Mask lanes, Floats weight) const {
   for (const int lane : lanes && !is_black(carried)) cross_pane(lane, throughput[lane], false);
 }
 
-// Light sampling saw through the pane, so a path that competed with it goes on doing so.
+// Light sampling saw through the pane, so a path that competed with it goes on doing so, and the
+// pane is no event to either. Nor is a light that a ray goes through.
 void Vertices::cross_pane(int lane, Throughput throughput, bool is_charged) const {
   const PathRay& path = *packet_.paths[lane];
   if (!path.has_room_to_count()) return;
   const Ray ray = in_lane(spawn(packet_.ray.direction), lane);
   PathRay& next = packet_.result(lane).next.emplace(beyond_pane(path, ray, throughput));
   if (is_charged) ++next.charged_panes;
+  if (path.role == PathRay::Role::kPath && path.kind() != RayKind::kSpread &&
+      packet_.landings[lane]->hit.kind != Hit::Kind::kClearLight)
+    next.states = frame_.states_after(path, PathEvent::kSmoothGlass);
   if (frame_.objects.has_forks() && path.role == PathRay::Role::kPath &&
       path.kind() != RayKind::kSpread)
     next.lobe = Sight::kRefraction;

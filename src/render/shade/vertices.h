@@ -35,7 +35,9 @@ class Vertices {
   Floats apply_lobe_factors(const PerLane<LightOrigin>& origins, const WideVec3& wi, WideRgb& value,
                             Floats& weight) const;
   Floats thin_out_shadows(const WideRgb& value) const;
-  PerLane<PassSplit> split_into_passes(Mask spread, const WideVec3& wi, auto whole_value) const;
+  PerLane<PathStates> states_toward(Mask lanes, const WideVec3& wi, int draw_from,
+                                    auto diffuse_share) const;
+  PerLane<PathStates> states_after(Mask lanes, const BsdfSamples& sample, Mask is_diffuse) const;
   std::optional<TiltedBase> tilted_base(const TexturedSurfaces& surfaces) const;
   void follow_bumps(const TexturedSurfaces& surfaces);
   SolidStack solids_toward(int lane, float height) const;

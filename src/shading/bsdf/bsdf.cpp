@@ -72,10 +72,26 @@ WideRgb Bsdf::evaluate_diffuse(const WideVec3& wi) const {
                 layers_.diffuse.evaluate(tilted).value, WideRgb{});
 }
 
+std::array<WideRgb, 2> Bsdf::shares_of_coat_and_sheen(const WideVec3& wi) const {
+  const WideVec3 tilted = in_base(wi);
+  const auto value_of = [&](const auto& lobe, const WideVec3& w, Mask lanes) {
+    if (!lobe) return WideRgb{};
+    return select(spreading(*lobe) && lanes, lobe->evaluate(w).value, WideRgb{});
+  };
+  const auto of_base = [&](const auto& lobe) {
+    return value_of(lobe, tilted, sides_agree(wi, tilted));
+  };
+  const WideRgb coat = value_of(layers_.coat, wi, true);
+  const WideRgb sheen = of_base(layers_.sheen) + of_base(layers_.fuzz);
+  const WideRgb all = coat + sheen + of_base(layers_.specular) + of_base(layers_.glass);
+  return {coat / all, sheen / all};
+}
+
 BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
   Mask found;
   Mask straight;
   Mask enters;
+  Mask is_of_coat;
   WideVec3 wi = shading_normal();
   BsdfValues all;
   Floats alpha;
@@ -93,6 +109,7 @@ BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
       all = select(drawn, {sample.delta_weight, chance}, all);
       straight = straight || (drawn && sample.straight);
       enters = enters || (drawn && sample.enters);
+      if (layers_.coat && static_cast<const void*>(&lobe) == &*layers_.coat) is_of_coat = drawn;
       alpha = select(drawn && !sample.straight, lobe.alpha(), alpha);
     }
     u_lobe = u_lobe - chance;
@@ -106,7 +123,8 @@ BsdfSamples Bsdf::sample(WideVec2 u_direction, Floats u_lobe) const {
           select(alpha > 0, all.pdf, 0),
           alpha,
           straight,
-          enters};
+          enters,
+          is_of_coat};
 }
 
 WideRgb Bsdf::straight_through() const {

@@ -13,6 +13,7 @@ struct BsdfSamples {
   Floats roughness;  // The GGX alpha of the chosen lobe, one if diffuse. It widens the ray cone.
   Mask straight;     // It went straight through a pane.
   Mask enters;       // It starts a walk under the surface.
+  Mask is_of_coat;   // The coat's lobe chose it.
 };
 
 // In these lanes only the coat has +z for its normal, and the other layers have this basis.
@@ -47,6 +48,8 @@ class Bsdf {
   BsdfValues evaluate(const WideVec3& wi) const;
   // The part of that value which the diffuse lobe reflects or transmits.
   WideRgb evaluate_diffuse(const WideVec3& wi) const;
+  // Their shares of the rest of that value. Fuzz counts as sheen.
+  std::array<WideRgb, 2> shares_of_coat_and_sheen(const WideVec3& wi) const;
   BsdfSamples sample(WideVec2 u_direction, Floats u_lobe) const;
 
   // The share of light that goes straight through a pane.

@@ -82,7 +82,8 @@ LightTraits LightControls::traits(const Light& light) const {
           area == nullptr || area->opaque,
           false,
           light.diffuse,
-          light.specular};
+          light.specular,
+          true};
 }
 
 Rgb LightControls::factor_of(std::string_view group) const {

@@ -27,6 +27,7 @@ struct LightTraits {
   bool is_only_mirrored = false;  // It is the ball of a lamp, and that lamp is sampled for it.
   float diffuse = 1;
   float specular = 1;
+  bool is_of_the_shot = false;  // If not, it is a surface or a volume of the scene that glows.
 
   // A spread ray takes the factor that all lobes have, and the surplus for its specular share.
   // Light sampling adds what that leaves.

@@ -11,11 +11,11 @@ bool LightGroups::is_a_name(std::string_view text) {
 }
 
 LightGroups::LightGroups(const Shot& shot) {
-  if (!shot.aovs.light_groups) return;
+  if (!shot.aovs.light_groups && shot.aovs.paths.empty()) return;
   for (const Light& light : shot.lights) {
     if (light.group.empty() || std::ranges::count(names_, light.group) > 0) continue;
     names_.push_back(light.group);
-    if (names_.size() > kMost) break;
+    if (names_.size() > most_in(shot)) break;
   }
   std::sort(names_.begin() + 1, names_.end());
 }
@@ -31,6 +31,7 @@ Shot bare_shot(const Shot& shot) {
   bare.groups.clear();
   bare.objects.clear();
   bare.lights.clear();
+  if (!shot.aovs.has_layers_for_groups()) return bare;
   const LightGroups groups(shot);
   for (size_t group = 1; group < groups.names().size(); ++group)
     bare.lights.push_back({.source = PointLight{}, .group = groups.names()[group]});

@@ -12,6 +12,7 @@ using LightGroup = uint8_t;
 class LightGroups {
  public:
   static constexpr size_t kMost = 17;
+  static constexpr size_t kMostWithoutLayers = 255;
   static constexpr size_t kLongestName = 48;
   static constexpr std::string_view kDefault = "default";
   static bool is_a_name(std::string_view text);
@@ -20,7 +21,9 @@ class LightGroups {
   }
 
   LightGroups() = default;
-  // Stops at one more than `kMost`.
+  // Groups that only expressions tell apart take no sums, so there may be more of those.
+  static size_t most_in(const Shot& shot) { return shot.aovs.has_layers_for_groups() ? kMost : kMostWithoutLayers; }
+  // Stops at one more than that.
   explicit LightGroups(const Shot& shot);
 
   // "default", and then the others in order.

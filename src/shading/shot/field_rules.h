@@ -25,6 +25,15 @@ class Place {
     throw BadInput("{}: {}", text(), fmt::format(format, std::forward<Args>(args)...));
   }
 
+  // Puts this place before the message of any BadInput that `attempt` throws.
+  void blame(auto attempt) const {
+    try {
+      attempt();
+    } catch (const BadInput& error) {
+      fail("{}", error.what());
+    }
+  }
+
  private:
   Place(const Place* parent, std::string_view name, size_t index)
       : parent_(parent), name_(name), index_(index), is_recorded_(parent->is_recorded_) {}

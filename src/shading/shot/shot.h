@@ -6,6 +6,7 @@
 
 #include "base/math/pixel.h"
 #include "shading/color_space.h"
+#include "shading/shot/aovs.h"
 #include "shading/shot/camera_settings.h"
 #include "shading/shot/fog_settings.h"
 #include "shading/shot/light_settings.h"
@@ -14,30 +15,6 @@
 // What an artist changes between frames. Positions are in the source's own coordinates, in double.
 // docs/shots.md describes the JSON form.
 namespace ferry {
-
-struct Aovs {
-  // Each layer is off because it takes room in every pixel, and has no measured gain. Ask for those
-  // that a compositor needs, and for these two if the image will be denoised later
-  // (journal/fireflies.md). Position is in journal/passes.md, and depth has no entry.
-  bool albedo = false;
-  bool normal = false;
-  bool depth = false;
-  // These two let a compositor balance lights and pick out objects with no new render, which was
-  // not measured. They are off because every pixel then keeps more sums, or counts for 16 objects.
-  // Turn them on for a frame that will be composited. See journal/layers.md.
-  bool light_groups = false;
-  bool cryptomatte = false;
-  bool position = false;
-  // The three passes add up to the beauty exactly, so that each can be graded alone. That gain was
-  // not measured. They are off because they cost sums, and up to six bytes a ray on the wire. Turn
-  // them on for a frame that will be composited. See journal/passes.md.
-  bool diffuse = false;
-  bool specular = false;
-  bool emission = false;
-  // Motion vectors let a compositor blur a sharp frame. They are off because they cost two sums,
-  // and up to 48 bytes for a camera ray in a moving instance. See journal/motion-blur.md.
-  bool motion = false;
-};
 
 // The pixels that are rendered beyond each side of the frame: left and right, then above and below.
 using Overscan = std::array<uint32_t, 2>;

@@ -4,6 +4,7 @@
 
 #include "shading/lights/light_groups.h"
 #include "shading/lights/link_sets.h"
+#include "shading/paths/path_automaton.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_json.h"
 
@@ -181,10 +182,6 @@ void check_relations(const Shot& shot, const Place& place) {
   if (shot.shutter_range[0] > shot.shutter_range[1])
     (place / "shutter_range").fail("must not end before it begins");
   check_counts(shot.lights, place / "lights");
-  if (LightGroups(shot).names().size() > LightGroups::kMost) {
-    (place / "lights")
-        .fail("there may be at most {} groups beside the default", LightGroups::kMost - 1);
-  }
   check_groups(shot, place / "groups");
   check_links(LinkSets(shot.lights, &Light::illuminates), "illuminates", place / "lights");
   check_links(LinkSets(shot.lights, &Light::shadowed_by), "shadowed_by", place / "lights");
@@ -252,6 +249,15 @@ class Checker {
 
 void check_shot(const Shot& shot, const std::string& source) {
   Checker::check_record(shot, Place(source));
+  check_layers(shot, source);
+}
+
+void check_layers(const Shot& shot, const std::string& source) {
+  const Place place(source);
+  const LightGroups groups(shot);
+  if (const size_t most = LightGroups::most_in(shot); groups.names().size() > most)
+    (place / "lights").fail("there may be at most {} groups beside the default", most - 1);
+  (place / "aovs").blame([&] { return PathAutomaton(path_layers_of(shot.aovs, groups.names())); });
 }
 
 }  // namespace ferry

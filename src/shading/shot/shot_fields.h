@@ -15,12 +15,6 @@ inline Names names_of(ColorSpace) {
   static constexpr std::string_view kNames[] = {"rec709", "acescg"};
   return kNames;
 }
-inline constexpr std::string_view kAovNames[] = {
-    "albedo",   "normal",   "depth",        "position",    "diffuse",
-    "specular", "emission", "light_groups", "cryptomatte", "motion"};
-inline constexpr bool Aovs::*kAovFlags[] = {
-    &Aovs::albedo,   &Aovs::normal,   &Aovs::depth,        &Aovs::position,    &Aovs::diffuse,
-    &Aovs::specular, &Aovs::emission, &Aovs::light_groups, &Aovs::cryptomatte, &Aovs::motion};
 
 void describe(Is<FogSettings> auto& fog, auto& field) {
   field("density", fog.density, {0});

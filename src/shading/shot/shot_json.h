@@ -38,6 +38,8 @@ std::string light_to_json(const Light& light);
 
 // Throws BadInput, saying which value is wrong and what it may be, unless the shot can be rendered.
 void check_shot(const Shot& shot, const std::string& source);
+// The part of that check which is about the image's layers.
+void check_layers(const Shot& shot, const std::string& source);
 
 // "albedo,normal". Throws BadInput.
 Aovs parse_aovs(std::string_view names);

@@ -126,7 +126,9 @@ void read(const Json& json, const Place& place, Aovs& aovs) {
   if (!json.is_array()) wrong_kind(json, place, "a list of names");
   aovs = {};
   for (size_t i = 0; i < json.size(); ++i) {
-    aovs.*shot_fields::kAovFlags[read_choice(json[i], shot_fields::kAovNames, place[i])] = true;
+    std::string item;
+    read(json[i], place[i], item);
+    place[i].blame([&] { aovs.add(item); });
   }
 }
 
@@ -438,15 +440,18 @@ Shot parse_recorded_shot(std::string_view json, const std::string& source) {
   frame.crop = shot.crop;
   frame.overscan = shot.overscan;
   check_shot(frame, source);
-  if (LightGroups(shot).names().size() > LightGroups::kMost) place.fail("has too many groups");
+  check_layers(shot, source);
   return shot;
 }
 
 Aovs parse_aovs(std::string_view names) {
   Aovs aovs;
   while (!names.empty()) {
-    const std::string_view name = names.substr(0, names.find(','));
-    aovs.*shot_fields::kAovFlags[index_of(name, shot_fields::kAovNames, Place("AOVs"))] = true;
+    size_t end = names.find_first_of(",{");
+    while (end < names.size() && names[end] == '{')  // An expression may have counts, as {1,3}.
+      end = names.find_first_of(",{", names.find('}', end));
+    const std::string_view name = names.substr(0, end);
+    Place("AOVs").blame([&] { aovs.add(name); });
     names.remove_prefix(min(names.size(), name.size() + 1));
   }
   return aovs;

@@ -161,13 +161,7 @@ class Writer {
     text_ += "null";
   }
 
-  void write(Aovs aovs) {
-    std::vector<std::string_view> names;
-    for (size_t i = 0; i < std::size(shot_fields::kAovNames); ++i) {
-      if (aovs.*shot_fields::kAovFlags[i]) names.push_back(shot_fields::kAovNames[i]);
-    }
-    write(names);
-  }
+  void write(const Aovs& aovs) { write(aovs.items()); }
 
   bool says_what_is_off_;
   std::span<const std::string_view> omitted_;

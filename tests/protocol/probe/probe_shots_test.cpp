@@ -78,10 +78,8 @@ void for_each_key(auto& record, const std::string& prefix, const std::function<v
     } else if constexpr (requires { requires Record<typename Value::value_type>; }) {
       for (auto& item : value) for_each_key(item, name + ".", visit);
     } else if constexpr (Is<Value, Aovs>) {
-      for (size_t i = 0; i < std::size(shot_fields::kAovNames); ++i) {
-        visit({fmt::format("aovs.{}", shot_fields::kAovNames[i]), false,
-               [&] { value.*shot_fields::kAovFlags[i] = false; }});
-      }
+      for (const AovFlag& flag : kAovFlags)
+        visit({fmt::format("aovs.{}", flag.name), false, [&] { value.*flag.is_on = false; }});
     } else {
       visit({name, rule.required, [&] { value = default_of<Value>(defaults_for(record), key); }});
     }

@@ -103,7 +103,7 @@ class Shots(FerryTest):
 
         types = [record["type"] for _, record, _ in records() if "type" in record]
         assert_listed({"lights": [{"type": "?"}]}, "one of ", types)
-        assert_listed({"aovs": ["?"]}, "one of ", SCHEMA["properties"]["aovs"]["items"]["enum"])
+        assert_listed({"aovs": ["?"]}, "one of ", SCHEMA["properties"]["aovs"]["items"]["anyOf"][0]["enum"])
         for rule, record, shot_of in records():
             assert_listed(shot_of(record | {"?": 0}), "the keys are ", rule["properties"])
             for key, field in rule["properties"].items():

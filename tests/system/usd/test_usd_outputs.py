@@ -75,18 +75,17 @@ class Outputs(CameraTest):
             ("lpe:C[DS]*[LO]", "lpe"): [],
             ("color lpe:C[DS]*[<L.>O]", "raw"): [],
             ("normal Nn", "raw"): ["normal"],
-            ("C<.D>.*", "lpe"): ["diffuse"],
-            ("C <[RT]D> .* [LOB]", "lpe"): ["diffuse"],
-            ("C[SG].+", "lpe"): ["specular"],
-            ("C[LO]", "lpe"): ["emission"],
-            ("C.*<L.'key'>", "lpe"): ["light_groups"],
+            ("C<RS>.*", "lpe"): ["diffuse=C<RS>.*"],
+            ("lpe:C<RS><L.'Sun 1'>", "raw"): ["diffuse=C<R[GS]><L.'Sun_1'>"],
+            ("specular", "raw"): ["specular"],
+            ("sss_direct", "raw"): ["sss_direct=C<TD>L"],
         }
         for source, aovs in known.items():
             with self.subTest(source):
                 self.assertEqual(self.shot(self.asking_for(*source))["aovs"], aovs)
-        expressions = ("C<RD>[DS]+L", "CD[LO]", "C<RD>.*", "CD.*L", "CD.*<L.'key'>", "C.+[LO]", "CO", "C(D|G).*", "")
+        expressions = ("lpe:nothruput;CD", "C<RD", "CD2L", "C.*D.{9}L", "C.{99}L", "")
         refused = {(text, "lpe"): "light-path-expressions" for text in expressions}
-        for source, kind in (refused | dict.fromkeys([("N", "primvar"), ("sss", "raw"), ("", "raw")], "outputs")).items():
+        for source, kind in (refused | dict.fromkeys([("N", "primvar"), ("cputime", "raw"), ("", "raw")], "outputs")).items():
             with self.subTest(source):
                 self.assert_fails(["shot", self.asking_for(*source)], "/diffuse", f"--allow {kind}")
 
@@ -94,7 +93,7 @@ class Outputs(CameraTest):
         variables = variable("sky", "C.*<L.'sky'>", "lpe"), variable("rim", "RGBA_rim")
         dome = prim("DomeLight", "dome", 'string inputs:karma:light:lpetag = "sky"\nstring primvars:arnold:aov = "sky"')
         stage = self.scene(camera(), card(), dome, settings("rel products = </p>"), product("p", ["sky", "rim"]), *variables)
-        self.assertEqual(self.render(stage)["light_sky.G"][0, 0], 1)
+        self.assertEqual(self.render(stage)["sky.G"][0, 0], 1)
         self.assert_warned_once("no light is in the group")
         self.assert_warned_once("/rim: ")
 

@@ -60,6 +60,7 @@ def translate(request, stream):
         shot=json.dumps(shot),
         files=files,
         light_shapes=light_shapes,
+        light_paths=settings.light_paths,
         has_camera=framing.has_camera,
         is_dark_on_purpose=context.has_lighting or bool(writer.world.lights) or "default" not in settings.purposes,
         is_animated=stage.is_animated,

@@ -1,11 +1,12 @@
-"""The layer that a render variable asks for. Its prim's name means nothing."""
+"""The layer that a render variable asks for. Its prim's name says nothing of what is in it."""
 
+import dataclasses
 import re
 
 from pxr import Usd
 
 from context import Context
-from shot.light_paths import layer_of_expression
+from shot.lights import group_name
 
 # No standard names the raw sources. These are Hydra's and the renderers' usual names, in lower case.
 RAW_SOURCES = {
@@ -16,27 +17,81 @@ RAW_SOURCES = {
     **dict.fromkeys(("p", "pworld", "__pworld", "position", "hitp"), "position"),
     **dict.fromkeys(("cryptoobject", "crypto_object", "cryptoprimitives"), "cryptomatte"),
     **dict.fromkeys(("motionvector", "motionvectors", "motion_vector", "motionfore", "vector"), "motion"),
-    **{name: name for name in ("diffuse", "specular", "emission")},
 }
+PASSES = ("diffuse", "specular", "emission")
 ARNOLD_GROUP = "RGBA_"
+# Arnold divides the beauty among these and the emission. Its indirect light has that of glowing surfaces.
+ARNOLD_LOBES = {
+    "diffuse": "<RD>",
+    "specular": "<R[GS][^'coat''sheen']>",
+    "coat": "<R.'coat'>",
+    "sheen": "<R.'sheen'>",
+    "transmission": "<T[GS]>",
+    "sss": "<TD>",
+    "volume": "V",
+}
+ARNOLD_SOURCES = {
+    "direct": "C.L",
+    "indirect": "C.[^L].*",
+    "emission": "C[LO]",
+    **{
+        name + part: f"C{lobe}{rest}"
+        for name, lobe in ARNOLD_LOBES.items()
+        for part, rest in (("", ".*"), ("_direct", "L"), ("_indirect", "[^L].*"))
+    },
+}
+WHOLE_BEAUTY = re.compile(r"(lpe:)?C\.\*|((lpe:)?C\.|lpe:C\[DS\])\*\[(L|<L\.>)OB?\]")
 
 
-def layer_of(context: Context, variable: Usd.Prim) -> tuple[str | None, str]:
-    """One of a shot's `aovs`, which is None for the beauty and for what is refused; and any light group."""
-    source, kind = context.get(variable, "sourceName", ""), context.get(variable, "sourceType", "raw")
-    source = re.sub(r"^(color|float|normal|point|vector) +", "", source)  # RenderMan's may start with a type.
-    layer, group = None, ""
-    if kind == "lpe" or source.startswith("lpe:"):
-        layer, group = layer_of_expression(source) or (None, "")
-        # Ferry's default group has the glowing surfaces too.
-        if not layer or group == "default":
-            text = "its light path expression is none of Ferry's passes or light groups, so it is left out"
-            context.unsupported(variable, "light-path-expressions", text)
-            return None, ""
-    elif kind != "primvar" and source.startswith(ARNOLD_GROUP):
-        layer, group = "light_groups", source.removeprefix(ARNOLD_GROUP)
-    elif kind != "primvar":
-        layer = RAW_SOURCES.get(source.lower().removeprefix("ray:"))
-    if not layer:
-        context.unsupported(variable, "outputs", f'Ferry has no layer for the {kind} source "{source}", so it is left out')
-    return None if layer == "beauty" else layer, group
+@dataclasses.dataclass(frozen=True)
+class Layer:
+    name: str  # "beauty", one of a shot's `aovs`, or that of the expression.
+    expression: str | None = None
+    groups: tuple[str, ...] = ()  # Of lights.
+
+
+def layers_of(context: Context, variables: list[Usd.Prim], is_for_arnold: bool) -> dict[Usd.Prim, Layer]:
+    """Those that are refused are left out."""
+    sources = {variable: _source_of(context, variable) for variable in variables}
+    # Ferry's three passes add up to the beauty, so they would overlap any other lobe's layer.
+    has_passes = all(source in PASSES or source not in ARNOLD_LOBES for source in sources.values())
+    layers = {}
+    for variable, source in sources.items():
+        kind = context.get(variable, "sourceType", "raw")
+        if kind == "lpe" or source.startswith("lpe:"):
+            layers[variable] = _layer_of_expression(context, variable, source, is_for_arnold)
+        elif kind != "primvar" and (layer := _raw_layer(source, has_passes)):
+            layers[variable] = layer
+        else:
+            context.unsupported(variable, "outputs", f'Ferry has no layer for the {kind} source "{source}", so it is left out')
+    return layers
+
+
+def _source_of(context: Context, variable: Usd.Prim) -> str:
+    """RenderMan's may start with a type."""
+    return re.sub(r"^(color|float|normal|point|vector) +", "", context.get(variable, "sourceName", ""))
+
+
+def _raw_layer(source: str, has_passes: bool) -> Layer | None:
+    if source.startswith(ARNOLD_GROUP):
+        return Layer("light_groups", groups=tuple({source.removeprefix(ARNOLD_GROUP)} - {"*"}))
+    name = source.lower().removeprefix("ray:")
+    if name in PASSES and has_passes:
+        return Layer(name)
+    if name in ARNOLD_SOURCES:
+        return Layer(name, ARNOLD_SOURCES[name])
+    return Layer(RAW_SOURCES[name]) if name in RAW_SOURCES else None
+
+
+def _layer_of_expression(context: Context, variable: Usd.Prim, source: str, is_for_arnold: bool) -> Layer:
+    if WHOLE_BEAUTY.fullmatch("".join(source.split())):
+        return Layer("beauty")
+    # Arnold and RenderMan have no G, and their S is glossy scattering as well.
+    specular = "[GS]" if is_for_arnold or source.startswith("lpe:") else "S"
+
+    def respell(match: re.Match[str]) -> str:
+        return specular if match[0] == "S" else f"'{group_name(match[1])}'"
+
+    name = context.get(variable, "driver:parameters:aov:name", "") or variable.GetName()
+    expression = re.sub(r"'([^']*)'|S", respell, source.removeprefix("lpe:"))
+    return Layer(group_name(str(name)), expression, tuple(re.findall(r"<L\.*'([^']+)'", source)))

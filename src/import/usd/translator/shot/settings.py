@@ -5,7 +5,7 @@ from pxr import Sdf, Usd, UsdRender
 from composition.targets import load_targets
 from shading.color_spaces import ACESCG, LINEAR, named_space
 from shot.lights import group_name
-from shot.render_vars import layer_of
+from shot.render_vars import layers_of
 
 # All products share one image, so they must agree in these and in their camera.
 OF_THE_FRAME = (
@@ -63,9 +63,9 @@ class RenderSettings:
     def warn_of_empty_groups(self, lights: list[dict]) -> None:
         """Their layers would be black."""
         groups = {"default", *(light.get("group") for light in lights)}
-        for path, group in self._groups.items():
+        for path, group in self._groups:
             if group_name(group) not in groups:
-                self._context.stream.warn(path, f'no light is in the group "{group}", so the image has no layer for it')
+                self._context.stream.warn(path, f'no light is in the group "{group}", so the image has no light of it')
 
     def camera(self) -> Sdf.Path | None:
         return self._camera_of(self._prims)
@@ -109,10 +109,19 @@ class RenderSettings:
         return not differing
 
     def _aovs(self, products: list[Usd.Prim]) -> list[str]:
-        variables = (each for product in products for each in self._active_targets_of(product, "orderedVars"))
-        layers = {variable.GetPath(): layer_of(self._context, variable) for variable in dict.fromkeys(variables)}
-        self._groups = {path: group for path, (_, group) in layers.items() if group}
-        return list(dict.fromkeys(layer for layer, _ in layers.values() if layer))
+        variables = [each for product in products for each in self._active_targets_of(product, "orderedVars")]
+        prims = [prim for prim in (self._settings, *products, *variables) if prim]
+        is_for_arnold = any(prim.GetAuthoredPropertiesInNamespace("arnold") for prim in prims)
+        layers = {prim.GetPath(): layer for prim, layer in layers_of(self._context, variables, is_for_arnold).items()}
+        self._groups = [(path, group) for path, layer in layers.items() for group in layer.groups]
+        # Ferry itself reads these, and adds them to the shot unless it refuses them.
+        self.light_paths = [
+            {"place": str(path), "item": f"{layer.name}={layer.expression}"}
+            for path, layer in layers.items()
+            if layer.expression is not None
+        ]
+        names = (layer.name for layer in layers.values() if layer.expression is None)
+        return [name for name in dict.fromkeys(names) if name != "beauty"]
 
     def _active_targets_of(self, prim: Usd.Prim, name: str) -> list[Usd.Prim]:
         targets = {path: self._keep(path) for path in self._targets_of(prim, name)}

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <span>
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace ferry {
+
+struct PathLayer;
+
+// The layers that a shot asks for besides the beauty. docs/compositing.md describes them.
+struct Aovs {
+  // Each layer is off because it takes room in every pixel, and has no measured gain. Ask for those
+  // that a compositor needs, and for these two if the image will be denoised later
+  // (journal/fireflies.md). Position is in journal/passes.md, and depth has no entry.
+  bool albedo = false;
+  bool normal = false;
+  bool depth = false;
+  // These two let a compositor balance lights and pick out objects with no new render, which was
+  // not measured. They are off because every pixel then keeps more sums, or counts for 16 objects.
+  // Turn them on for a frame that will be composited. See journal/layers.md.
+  bool light_groups = false;
+  bool cryptomatte = false;
+  bool position = false;
+  // The three passes add up to the beauty exactly, so that each can be graded alone. That gain was
+  // not measured. They are off because they cost sums, and eight bytes a ray on the wire. Turn
+  // them on for a frame that will be composited. See journal/passes.md.
+  bool diffuse = false;
+  bool specular = false;
+  bool emission = false;
+  // Motion vectors let a compositor blur a sharp frame. They are off because they cost two sums,
+  // and up to 48 bytes for a camera ray in a moving instance. See journal/motion-blur.md.
+  bool motion = false;
+  // Light path expressions, as they were written: "direct", "direct_*" or "NAME=EXPRESSION". Each
+  // layer costs three sums. See journal/light-paths.md.
+  std::vector<std::string> paths;
+
+  bool has_passes() const { return diffuse || specular || emission; }
+  // Whether the image's channels depend on the groups of its lights.
+  bool has_layers_for_groups() const;
+
+  // Takes one item of a shot's list. Throws BadInput if it is no layer's name or definition.
+  void add(std::string_view item);
+  std::vector<std::string_view> items() const;
+};
+
+struct AovFlag {
+  std::string_view name;
+  bool Aovs::*is_on;
+};
+inline constexpr AovFlag kAovFlags[] = {
+    {"albedo", &Aovs::albedo}, {"normal", &Aovs::normal}, {"depth", &Aovs::depth},
+    {"position", &Aovs::position}, {"diffuse", &Aovs::diffuse}, {"specular", &Aovs::specular},
+    {"emission", &Aovs::emission}, {"light_groups", &Aovs::light_groups},
+    {"cryptomatte", &Aovs::cryptomatte}, {"motion", &Aovs::motion},
+};
+
+// Those of the flags, and then those of the expressions that Ferry has a name for.
+std::vector<std::string_view> aov_names();
+
+// The layers whose light is summed by expression, for a shot with these groups of lights. If it has
+// any pass, the first two are the diffuse and the specular. Throws BadInput if there are too many,
+// or two have one name.
+std::vector<PathLayer> path_layers_of(const Aovs& aovs, std::span<const std::string> groups);
+
+}  // namespace ferry
