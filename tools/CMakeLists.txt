@@ -20,7 +20,7 @@ add_custom_command(
 
 # The same for docs/shot.schema.json, which `./run schema` copies.
 add_executable(shot_schema_writer EXCLUDE_FROM_ALL shot_schema.cpp)
-target_link_libraries(shot_schema_writer PRIVATE ferry_base nlohmann_json::nlohmann_json)
+target_link_libraries(shot_schema_writer PRIVATE ferry_shading nlohmann_json::nlohmann_json)
 target_compile_options(shot_schema_writer PRIVATE -O0)
 add_custom_command(
   OUTPUT ${PROJECT_BINARY_DIR}/shot.schema.json

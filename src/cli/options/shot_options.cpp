@@ -133,7 +133,8 @@ void ShotOptions::add_to(CLI::App& command) {
       });
   add("--aovs", fmt::format("{},", fmt::join(aov_names(), "|")),
       "Extra layers, with commas between. NAME=EXPRESSION is a light path expression, and a name "
-      "such as direct_* gives a layer for each light group", [this](Text text) { aovs_ = parse_aovs(text); });
+      "such as direct_* gives a layer for each light group",
+      [this](Text text) { aovs_ = parse_aovs(text); });
 }
 
 const Bytes& ShotOptions::file_text() const {

@@ -123,7 +123,8 @@ class StreamReader {
       shot.aovs.add(item);
       check_layers(shot, "it is left out");
     } catch (const BadInput& error) {
-      warnings_.unsupported(Unsupported::kLightPathExpressions, layer["place"].text(), error.what());
+      warnings_.unsupported(Unsupported::kLightPathExpressions, layer["place"].text(),
+                            error.what());
       shot.aovs = std::move(aovs);
     }
   }

@@ -27,7 +27,8 @@ class FilmLayout {
   // Raise it if a shot's sums change their order, scale or meaning. Finished images are kept as
   // sums, so a version that raises it should go on developing the formats before.
   static constexpr uint8_t kFormat = 1;
-  static constexpr uint32_t kMaxChannels = 13 + 3 * (LightGroups::kMost + PathAutomaton::kMostLayers);
+  static constexpr uint32_t kMaxChannels =
+      13 + 3 * (LightGroups::kMost + PathAutomaton::kMostLayers);
 
   struct Channel {
     enum class Source {

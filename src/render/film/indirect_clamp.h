@@ -37,7 +37,9 @@ class IndirectClamp {
   uint32_t sums_spanned() const { return in_pixel(channel_count_ - 1) + 1; }
 
  private:
-  uint32_t first_of(uint32_t group) const { return group == 0 || group_count_ == 1 ? 0 : sums_of_paths_ + 3 * group; }
+  uint32_t first_of(uint32_t group) const {
+    return group == 0 || group_count_ == 1 ? 0 : sums_of_paths_ + 3 * group;
+  }
   uint32_t in_pixel(uint32_t index) const { return index < 3 ? index : index + sums_of_hits_; }
   void add_scaled(const Sum* sample, uint32_t channel, double scale, Sum* pixel) const;
 

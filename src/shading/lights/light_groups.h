@@ -22,7 +22,9 @@ class LightGroups {
 
   LightGroups() = default;
   // Groups that only expressions tell apart take no sums, so there may be more of those.
-  static size_t most_in(const Shot& shot) { return shot.aovs.has_layers_for_groups() ? kMost : kMostWithoutLayers; }
+  static size_t most_in(const Shot& shot) {
+    return shot.aovs.has_layers_for_groups() ? kMost : kMostWithoutLayers;
+  }
   // Stops at one more than that.
   explicit LightGroups(const Shot& shot);
 

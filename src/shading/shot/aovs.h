@@ -50,10 +50,16 @@ struct AovFlag {
   bool Aovs::*is_on;
 };
 inline constexpr AovFlag kAovFlags[] = {
-    {"albedo", &Aovs::albedo}, {"normal", &Aovs::normal}, {"depth", &Aovs::depth},
-    {"position", &Aovs::position}, {"diffuse", &Aovs::diffuse}, {"specular", &Aovs::specular},
-    {"emission", &Aovs::emission}, {"light_groups", &Aovs::light_groups},
-    {"cryptomatte", &Aovs::cryptomatte}, {"motion", &Aovs::motion},
+    {"albedo", &Aovs::albedo},
+    {"normal", &Aovs::normal},
+    {"depth", &Aovs::depth},
+    {"position", &Aovs::position},
+    {"diffuse", &Aovs::diffuse},
+    {"specular", &Aovs::specular},
+    {"emission", &Aovs::emission},
+    {"light_groups", &Aovs::light_groups},
+    {"cryptomatte", &Aovs::cryptomatte},
+    {"motion", &Aovs::motion},
 };
 
 // Those of the flags, and then those of the expressions that Ferry has a name for.

@@ -35,8 +35,9 @@ struct Twins {
 constexpr PathEvent kEvents[] = {kDiffuse, kGlossy, kSmoothGlass, kVolume};
 
 Twins random_twins(std::mt19937& random, int depth) {
-  static const Twins kSets[] = {{"D", "a"},     {"<RG>", "b"},     {"<T.>", "c"},     {".", "."},
-                                {"R", "[ab]"}, {"[^VD]", "[^ad]"}, {"<R[^D]>", "b"}, {"[<TS>V]", "[cd]"}};
+  static const Twins kSets[] = {{"D", "a"},       {"<RG>", "b"},      {"<T.>", "c"},
+                                {".", "."},       {"R", "[ab]"},      {"[^VD]", "[^ad]"},
+                                {"<R[^D]>", "b"}, {"[<TS>V]", "[cd]"}};
   static const std::string kCounts[] = {"", "", "*", "+", "?", "{2}", "{0,2}", "{2,}", "{0}"};
   Twins one = kSets[random() % std::size(kSets)];
   if (depth > 0) {

@@ -4,10 +4,11 @@ import json
 import math
 
 import numpy
+from numpy.testing import assert_allclose, assert_array_equal
+
 from farm import SharedFarmTest
 from harness import read_exr
 from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, glass, lambert, scale, square, translate
-from numpy.testing import assert_allclose, assert_array_equal
 from test_layers import LIGHTS, VIEW, layer, still_life
 from test_passes import SKY, pane, plastic
 from test_pictures import FROM_ABOVE
