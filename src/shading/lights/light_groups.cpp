@@ -11,9 +11,9 @@ bool LightGroups::is_a_name(std::string_view text) {
 }
 
 LightGroups::LightGroups(const Shot& shot) {
-  if (!shot.aovs.light_groups) return;
+  if (!shot.aovs.light_groups && shot.aovs.paths.empty()) return;
   for (const std::string_view name : group_names(shot)) {
-    if (name != kDefault && names_.size() <= kMost) names_.emplace_back(name);
+    if (name != kDefault && names_.size() <= most_in(shot)) names_.emplace_back(name);
   }
 }
 
@@ -36,6 +36,7 @@ Shot bare_shot(const Shot& shot) {
   bare.emitters.clear();
   bare.objects.clear();
   bare.lights.clear();
+  if (!shot.aovs.has_layers_for_groups()) return bare;
   const LightGroups groups(shot);
   for (size_t group = 1; group < groups.names().size(); ++group)
     bare.lights.push_back({.source = PointLight{}, .group = groups.names()[group]});
