@@ -43,11 +43,12 @@ WaitingWriters writers_to(WaitingPiles& piles) {
   return {std::in_place, [&]<typename T>() -> WaitingPile<T>& { return piles.of<T>(); }};
 }
 
-void settle_into(SpilledCell& cell, std::span<const UnplacedInstance> instances,
+void settle_into(SpilledCell& cell, std::span<const UnplacedInstance> instances, auto is_wanted,
                  const Survey& survey, auto show) {
   ItemKinds::Each<PileWriter> writers(std::in_place,
                                       [&]<typename T>() -> Pile<T>& { return cell.piles.of<T>(); });
   for (const UnplacedInstance& unplaced : instances) {
+    if (!is_wanted(unplaced)) continue;
     survey.settle(unplaced, [&]<typename T>(const T& instance) {
       show(instance);
       writers.of<T>().add(instance);
@@ -63,7 +64,8 @@ void settle_into(SpilledCell& cell, std::span<const UnplacedInstance> instances,
 struct Baker::State {
   // What one thread is adding to the world.
   struct Intake {
-    WaitingWriters world;
+    WaitingWriters set;
+    WaitingWriters action;
     WaitingWriters outliers;
     PileWriter<UnplacedInstance> instances;
   };
@@ -85,8 +87,9 @@ struct Baker::State {
   std::unique_ptr<SpilledCell> cell_of_nest(AssetKey key);
   // Stores the whole prototypes, adding them to `assets`, and returns the cells of the others.
   SpilledCells bake_prototypes(BakeContext& context, std::vector<Asset>& assets);
-  // Moves the world into a cell in scene space.
-  std::unique_ptr<SpilledCell> settle(Inventory& inventory);
+  void settle_primitives(WaitingPiles& piles, auto take);
+  // Moves the set and the action (set.h) into a cell each, in scene space.
+  SpilledCells settle(Inventory& inventory);
 
   BakeOptions options;
   BlobSink& blobs;
@@ -95,11 +98,12 @@ struct Baker::State {
   BakeBudget budget{options.memory, options.working_memory()};
   Scratch scratch{folder};
   Survey survey{options.table_memory(), folder};
-  WaitingPiles world = piles_on(scratch);
+  WaitingPiles set = piles_on(scratch);
+  WaitingPiles action = piles_on(scratch);
   WaitingPiles outliers = piles_on(scratch);  // Of prototypes.
   Pile<UnplacedInstance> instances{scratch};
   tbb::enumerable_thread_specific<Intake> intakes{[this] {
-    return Intake{writers_to(world), writers_to(outliers), PileWriter(instances)};
+    return Intake{writers_to(set), writers_to(action), writers_to(outliers), PileWriter(instances)};
   }};
   tbb::mutex mutex;
   std::map<AssetKey, SpilledPrototype> prototypes;
@@ -135,7 +139,8 @@ void Baker::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
     return placed.settle({}, [&](auto batch) { cell.append(batch); });
   }
   State::Intake& intake = state_->intakes.local();
-  WaitingWriters& writers = prototype == 0 ? intake.world : intake.outliers;
+  WaitingWriters& of_world = mesh.is_animated ? intake.action : intake.set;
+  WaitingWriters& writers = prototype == 0 ? of_world : intake.outliers;
   placed.for_each([&](const auto& primitive) {
     writers.of<decltype(rounded(primitive, {}))>().add(
         {primitive, prototype, transform.translation});
@@ -261,18 +266,20 @@ void Baker::State::anchor_deferred() {
 
 void Baker::State::seal() {
   for (Intake& intake : intakes) {
-    for (WaitingWriters* writers : {&intake.world, &intake.outliers})
+    for (WaitingWriters* writers : {&intake.set, &intake.action, &intake.outliers})
       writers->for_each([](auto& writer) { writer.flush(); });
     intake.instances.flush();
   }
   intakes.clear();
-  for (WaitingPiles* piles : {&world, &outliers}) piles->for_each([](auto& pile) { pile.seal(); });
+  for (WaitingPiles* piles : {&set, &action, &outliers})
+    piles->for_each([](auto& pile) { pile.seal(); });
   survey_deferred();
   survey.choose_spaces();
   require_disk();
   outliers.for_each([&](auto& pile) { deal_to_prototypes(pile, Scan::kConsume); });
   if (survey.grid().is_wide()) {
-    world.for_each([&](auto& pile) { deal_to_prototypes(pile, Scan::kKeep); });
+    for (WaitingPiles* piles : {&set, &action})
+      piles->for_each([&](auto& pile) { deal_to_prototypes(pile, Scan::kKeep); });
     anchor_deferred();
     instances.append(survey.anchor_instances());
   }
@@ -285,7 +292,8 @@ std::unique_ptr<SpilledCell> Baker::State::cell_of_nest(AssetKey key) {
   auto cell = std::make_unique<SpilledCell>(scratch);
   cell->prototype = key;
   survey.nests().for_each_run(key, [&](std::span<const UnplacedInstance> run) {
-    settle_into(*cell, run, survey, [](const auto&) {});
+    settle_into(
+        *cell, run, [](const auto&) { return true; }, survey, [](const auto&) {});
   });
   cell->seal();
   return cell;
@@ -320,14 +328,8 @@ SpilledCells Baker::State::bake_prototypes(BakeContext& context, std::vector<Ass
   return cut;
 }
 
-std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
-  auto root = std::make_unique<SpilledCell>(scratch);
-  root->start_buffering();
-  const auto take = [&](auto batch) {
-    inventory.add(batch);
-    root->append(batch);
-  };
-  world.for_each([&]<typename T>(WaitingPile<T>& pile) {
+void Baker::State::settle_primitives(WaitingPiles& piles, auto take) {
+  piles.for_each([&]<typename T>(WaitingPile<T>& pile) {
     scan(pile, Scan::kConsume, budget, [&](std::span<const Waiting<T>> batch) {
       std::vector<T> settled;
       settled.reserve(batch.size());
@@ -339,19 +341,36 @@ std::unique_ptr<SpilledCell> Baker::State::settle(Inventory& inventory) {
       take(std::span<const T>(settled));
     });
   });
+}
+
+SpilledCells Baker::State::settle(Inventory& inventory) {
+  SpilledCells roots;
+  SpilledCell& of_set = *roots.emplace_back(std::make_unique<SpilledCell>(scratch));
+  SpilledCell& of_action = *roots.emplace_back(std::make_unique<SpilledCell>(scratch));
+  const auto into = [&](SpilledCell& root) {
+    return [&inventory, &root](auto batch) {
+      inventory.add(batch);
+      root.append(batch);
+    };
+  };
+  of_set.start_buffering();
+  settle_primitives(set, into(of_set));
+  settle_primitives(action, into(of_action));
   read_deferred(deferred, [&](const Mesh& mesh, const Transform& to_world, AssetKey,
                               const std::string& place) {
-    PlacedMesh(mesh, to_world, survey.materials, place).settle(survey.origin(), take);
+    PlacedMesh(mesh, to_world, survey.materials, place).settle(survey.origin(), into(of_set));
   });
   deferred = std::vector<MeshSource>();
 
   scan(instances, Scan::kConsume, budget, [&](std::span<const UnplacedInstance> batch) {
-    settle_into(*root, batch, survey,
-                [&](const auto& instance) { inventory.add(std::span(&instance, 1)); });
+    const auto show = [&](const auto& instance) { inventory.add(std::span(&instance, 1)); };
+    const auto is_animated = std::mem_fn(&UnplacedInstance::is_animated);
+    settle_into(of_set, batch, std::not_fn(is_animated), survey, show);
+    settle_into(of_action, batch, is_animated, survey, show);
     for (const UnplacedInstance& unplaced : batch) inventory.add(unplaced);
   });
-  root->seal();
-  return root;
+  for (const auto& root : roots) root->seal();
+  return roots;
 }
 
 SceneDescription Baker::finish() {
@@ -373,7 +392,9 @@ SceneDescription Baker::finish() {
   BakeContext context{survey.materials, state.blobs, survey.region_size(), {}, survey.has_motion()};
   SpilledCells cells = state.bake_prototypes(context, assets);
   inventory.close_prototypes();
-  cells.insert(cells.begin(), state.settle(inventory));
+  SpilledCells world = state.settle(inventory);
+  cells.insert(cells.begin(), std::move(world.front()));
+  cells.push_back(std::move(world.back()));
   SceneDescription scene = inventory.finish();
   ScenePart& whole = scene.whole;
   whole.join({.assets = std::move(assets)});

@@ -78,6 +78,7 @@ struct Mesh {
   // More numbers for each position or point of a strand, in pairs. No sink reads them: see
   // import/primvar_tables.h.
   std::vector<std::vector<Vec2f>> primvars;
+  bool is_animated = false;  // It may differ in another frame, so it is no part of the set (set.h).
 };
 
 // Of all that an instance is, so that no edit renames another.
@@ -131,8 +132,8 @@ struct MeshSource {
   Transform transform;
   AssetKey prototype = 0;
   std::string place;  // For messages.
-  // Calls `add_mesh` with the above, the same each time, and nothing else. It may outlive the
-  // importer, and may be called many times, on any thread.
+  // Calls `add_mesh` with the above, the same each time, and nothing else. No mesh is animated. It
+  // may outlive the importer, and may be called many times, on any thread.
   std::function<void(SceneSink&)> pour;
 };
 

@@ -18,8 +18,13 @@ std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey proto
   if (!is_finite(to_float(to_world.linear.inverse()))) {
     throw BadInput("{}: the instance's transform is singular: it flattens its object", place);
   }
-  UnplacedInstance instance{MovingInstance::id_in(change.span, id), prototype, to_world,
-                            object.empty() ? 0 : name_key(object),  {},        change};
+  UnplacedInstance instance{MovingInstance::id_in(change.span, id),
+                            prototype,
+                            to_world,
+                            object.empty() ? 0 : name_key(object),
+                            {},
+                            false,
+                            change};
   const size_t kept = min(place.size(), instance.place.size() - 1);
   place.copy(instance.place.data(), kept, place.size() - kept);
   if (kept < place.size()) std::fill_n(instance.place.begin(), 3, '.');

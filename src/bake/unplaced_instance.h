@@ -22,6 +22,7 @@ struct UnplacedInstance {
       std::optional<UnplacedInstance> instance = of(id, prototype, from, place, object, change);
       if (!instance) continue;
       instance->nest = nest;
+      instance->is_animated = to_world.is_animated;
       take(*instance);
     }
   }
@@ -42,7 +43,8 @@ struct UnplacedInstance {
   AssetKey prototype;
   Transform to_world;
   NameKey object;
-  std::array<char, 56> place;  // The end of it, padded with zeros.
+  std::array<char, 55> place;  // The end of it, padded with zeros.
+  bool is_animated = false;
   PoseChange change;
   AssetKey nest = 0;  // If it is a member of one, `to_world` leads only into that.
 };

@@ -85,6 +85,8 @@ class Course {
   std::span<const Leg> legs() const { return legs_; }
   Transform at(double time) const;
 
+  bool is_animated = false;  // Whether it, or what it places, may differ in another frame.
+
  private:
   Transform start_;
   std::vector<Leg> legs_;

@@ -322,7 +322,8 @@ bool UdimSink::defer(const MeshSource& source) {
 
 void UdimSink::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                         const std::string& place) {
-  const auto pass_on = [&](Mesh part) {
+  const auto pass_on = [&, is_animated = mesh.is_animated](Mesh part) {
+    part.is_animated = is_animated;
     behind_.add_mesh(std::move(part), transform, prototype, place);
   };
   std::vector<const Tiles*> sets = sets_of(*mesh.material);

@@ -4,6 +4,7 @@
 #include "bake/mesh_files.h"
 #include "bake/partition.h"
 #include "bake/plan/outboxes.h"
+#include "bake/set.h"
 #include "base/formats.h"
 
 namespace ferry {
@@ -160,7 +161,7 @@ SourceGeometry::Visitor BakePlan::settling(Step step, auto take, Inventory* inve
     source_.on_progress(step, min(1.0, static_cast<double>(before) / share));
   };
   const auto show = [take, inventory](AssetKey key, auto items) {
-    if (inventory != nullptr && key == 0) inventory->add(items);
+    if (inventory != nullptr && prototype_of(key) == 0) inventory->add(items);
     take(key, items);
   };
   const auto take_mesh = [this, count, show](const Mesh& mesh, const Transform& transform,
@@ -168,11 +169,14 @@ SourceGeometry::Visitor BakePlan::settling(Step step, auto take, Inventory* inve
     const MeshSpace space = survey_.space_of(prototype, transform.translation);
     if (space.key != 0 && survey_.find(space.key) == nullptr) return;
     const PlacedMesh placed(mesh, transform, survey_.materials, place);
-    placed.settle(space.origin, [&](auto batch) { show(space.key, batch); });
+    placed.settle(space.origin,
+                  [&](auto batch) { show(tree_key(space.key, mesh.is_animated), batch); });
     count(placed.size());
   };
   const auto take_instance = [this, count, show, inventory](const UnplacedInstance& given) {
-    survey_.settle(given, [&](const auto& instance) { show(given.nest, std::span(&instance, 1)); });
+    survey_.settle(given, [&](const auto& instance) {
+      show(tree_key(given.nest, given.is_animated), std::span(&instance, 1));
+    });
     if (inventory != nullptr && given.nest == 0) inventory->add(given);
     count(1);
   };
@@ -303,14 +307,18 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
                         Split::kSampleSize, divide_up(ample, prototype.baked.heft()));
   }
   samples.try_emplace(0, Cell{}, in_world, Split::kSampleSize, ample);
+  samples.try_emplace(kAction, Cell{}, 0, Split::kSampleSize, ample);
+  std::atomic<bool> has_action = false;
   read_root(settling(Step::kSampling, [&]<typename T>(AssetKey key, std::span<const T> items) {
+    if (key == kAction && !has_action) has_action = true;
     if constexpr (kCanBeTableLight<T>) inventory.add(key, items);
     if (const auto sample = samples.find(key); sample != samples.end()) sample->second.offer(items);
   }));
+  if (!has_action) samples.erase(kAction);
   sample_files(samples, inventory);
 
   for (auto& [key, sample] : samples) {
-    const uint64_t heft = key == 0 ? 1 : survey_.find(key)->baked.heft();
+    const uint64_t heft = prototype_of(key) == 0 ? 1 : survey_.find(key)->baked.heft();
     add_space(key,
               CellTree(sample, divide_up(ample, heft), survey_.region_size() / heft, kMostLevels));
   }
@@ -503,7 +511,7 @@ SceneDescription BakePlan::join(std::span<const ScenePart> parts) const {
         whole.assets.push_back({key, region.blob, region.bytes, AssetKind::kPrototype});
         assets_of_prototypes[key] = region.assets;
       } else {
-        whole.regions.emplace_back(region).prototype = key;
+        whole.regions.emplace_back(region).prototype = prototype_of(key);
       }
     }
   }

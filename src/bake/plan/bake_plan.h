@@ -53,7 +53,7 @@ class BakePlan final : public TaskPlan {
   SceneDescription join(std::span<const ScenePart> parts) const override;
 
  private:
-  // The world, or a prototype.
+  // The set, the action (bake/set.h), or a prototype.
   struct Space {
     size_t first_task;
     std::optional<CellTree> tree;  // None for a whole prototype.
@@ -75,8 +75,8 @@ class BakePlan final : public TaskPlan {
                                   const Summarize& make) {
     return summarize(readers_, step_over(step, files, context, make));
   }
-  // It calls `take(key, items)` with spans of one kind, which are in the space that has that key:
-  // zero for the world. It shows the inventory, if there is one, all that is in the world.
+  // It calls `take(key, items)` with spans of one kind, which are in the space that has that key.
+  // It shows the inventory, if there is one, all that is in the world.
   SourceGeometry::Visitor settling(Step step, auto take, Inventory* inventory = nullptr);
   void read_root(const SourceGeometry::Visitor& visitor);
   // Gives such a `take`, which calls `deal(task, item)` for each task that gets an item.

@@ -30,6 +30,7 @@ void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneS
   if (!transform) return;
   Mesh mesh = planned.primitive.read(first, count);
   mesh.object = planned.object;
+  mesh.is_animated = planned.is_animated;
   for (const auto& [primitive, shift] : planned.later_keys) {
     Mesh later = primitive.read(first, count);
     for (Vec3f& position : later.positions) position += shift;
@@ -43,7 +44,8 @@ void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, S
               const PrimvarTables&) {
   for (const Transform& local :
        planned.array ? planned.array->read(first, count) : std::vector<Transform>(1)) {
-    if (const std::optional<Course> to_world = (planned.to_world * local).invertible_course()) {
+    if (std::optional<Course> to_world = (planned.to_world * local).invertible_course()) {
+      to_world->is_animated = planned.is_animated;
       sink.add_instance(instance_id(planned.prototype, *to_world, planned.object),
                         planned.prototype, *to_world, planned.place, planned.object);
     }
@@ -73,7 +75,7 @@ bool defer(const PlannedMesh& planned, const Document& document, SceneSink& sink
   // The JSON then stays in memory beside the bake.
   const bool has_room = document.memory() <= sink.importer_memory() / 16;
   const bool has_tables = primitive.material()->network.facts().images > 0;  // Those are textures.
-  if (!has_room || !transform || has_tables || primitive.is_posed() ||
+  if (!has_room || !transform || has_tables || primitive.is_posed() || planned.is_animated ||
       primitive.triangle_count() < kLeastDeferredTriangles) {
     return false;
   }

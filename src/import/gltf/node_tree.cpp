@@ -66,6 +66,7 @@ NodeTree::NodeTree(const Document& document, Animation animation)
   std::vector<bool> hidden(nodes.size());
   std::vector<bool> reached(nodes.size());
   to_world_.resize(nodes.size());  // Until a node is reached, this holds its parent's.
+  travels_.resize(nodes.size());
 
   while (!pending.empty()) {
     const size_t index = pending.back();
@@ -77,6 +78,9 @@ NodeTree::NodeTree(const Document& document, Animation animation)
     if (!is_finite(to_float(to_world.linear)) || !is_finite(to_float(to_world.translation))) {
       node.fail("its transform is too large");
     }
+    for (const std::string_view property : {"translation", "rotation", "scale"}) {
+      if (animation_.value(index, property) != nullptr) travels_[index] = true;
+    }
     if (!node.extension("KHR_node_visibility")["visible"].boolean_or(true)) hidden[index] = true;
     if (in_scene[index] && !hidden[index]) shown_.push_back(index);
     if (in_scene[index] && node["camera"])
@@ -86,6 +90,7 @@ NodeTree::NodeTree(const Document& document, Animation animation)
       const size_t child = reference.index_into(nodes);
       to_world_[child] = to_world;
       in_scene[child] = in_scene[child] || in_scene[index];
+      travels_[child] = travels_[index];
       hidden[child] = hidden[index];
       pending.push_back(child);
     }

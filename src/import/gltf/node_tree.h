@@ -23,6 +23,8 @@ class NodeTree {
   NodeTree(const Document& document, const ImportOptions& options, Warnings& warnings);
 
   const Transform& to_world(size_t node) const { return to_world_[node]; }
+  // Whether an animation moves it, or a node above it.
+  bool travels(size_t node) const { return travels_[node]; }
   // Their indices, in increasing order.
   const std::vector<size_t>& shown() const { return shown_; }
   // The first node of the scene that has a camera. Hiding a node does not affect its camera.
@@ -34,6 +36,7 @@ class NodeTree {
  private:
   Animation animation_;
   std::vector<Transform> to_world_;
+  std::vector<bool> travels_;
   std::vector<size_t> shown_;
   std::optional<size_t> first_camera_;
   std::vector<NodeTree> later_keys_;

@@ -15,6 +15,8 @@ constexpr size_t kMeshesOfAPart = 512;
 constexpr size_t kInstancesOfAPart = 4096;
 // A mesh that deforms has one of each so many of the nodes' keys.
 constexpr size_t kKeysToAPose = 4;
+// A mesh with so many costs more to bake for each frame than to trace as an instance.
+constexpr uint64_t kManyPoints = 2048;
 // Of an entry in one of the planner's tables.
 constexpr uint64_t kShapeMemory = 140;
 constexpr uint64_t kMaterialMemory = 350;
@@ -110,6 +112,28 @@ class Planner {
     return poses;
   }
 
+  uint64_t point_count(const Json& mesh) const {
+    uint64_t count = 0;
+    for (const Json& primitive : mesh["primitives"].elements()) {
+      if (const Json positions = primitive["attributes"]["POSITION"])
+        count += positions.element_of(document_["accessors"])["count"].integer();
+    }
+    return count;
+  }
+
+  // From one frame to another.
+  bool deforms(const Shape& shape, const std::vector<size_t>& users) const {
+    const auto morphs = [&](size_t node) {
+      return nodes_.animation().value(node, "weights") != nullptr;
+    };
+    const auto travels = [&](const Json& joint) {
+      return nodes_.travels(joint.index_into(document_["nodes"]));
+    };
+    return std::ranges::any_of(users, morphs) ||
+           (shape.skin &&
+            std::ranges::any_of(document_["skins"].at(*shape.skin)["joints"].elements(), travels));
+  }
+
   void add_shape(const Shape& shape, const std::vector<size_t>& users) {
     const Json mesh = document_["meshes"].at(shape.mesh);
     const std::vector<Pose> poses = poses_of(shape);
@@ -118,19 +142,25 @@ class Planner {
     const auto to_world = [&](size_t node) {
       return pose.skin ? Transform::translate(pose.skin->origin()) : nodes_.keys_of(node);
     };
+    const bool is_rigid = !deforms(shape, users);
+    const auto is_animated = [&](size_t node) {
+      return !is_rigid || (!pose.skin && nodes_.travels(node));
+    };
 
-    if (users.size() == 1 && !node_at(users[0]).extension(kInstancing) &&
+    const bool is_carried = is_rigid && is_animated(users[0]) && point_count(mesh) >= kManyPoints;
+    if (users.size() == 1 && !node_at(users[0]).extension(kInstancing) && !is_carried &&
         !to_world(users[0]).moves()) {
-      add_primitives(mesh, poses, 0, to_world(users[0]).keys()[0], object_name(users[0], mesh));
+      add_primitives(mesh, poses, 0, to_world(users[0]).keys()[0], object_name(users[0], mesh),
+                     is_animated(users[0]));
       return;
     }
     const AssetKey prototype =
         keys_.next(hash_bytes(bytes_of(shape.morph_weights), describe(mesh)));
-    add_primitives(mesh, poses, prototype, {}, "");
+    add_primitives(mesh, poses, prototype, {}, "", !is_rigid);
     for (const size_t user : users) {
       const Json node = node_at(user);
-      PlannedInstances instances{prototype, to_world(user), node.place(), nullptr,
-                                 object_name(user, mesh)};
+      PlannedInstances instances{prototype, to_world(user),          node.place(),
+                                 nullptr,   object_name(user, mesh), is_animated(user)};
       if (const Json extension = node.extension(kInstancing)) {
         instances.array = std::make_shared<const InstanceArray>(document_, extension);
       }
@@ -140,7 +170,7 @@ class Planner {
   }
 
   void add_primitives(const Json& mesh, std::span<const Pose> poses, AssetKey prototype,
-                      const Transform& transform, const std::string& object) {
+                      const Transform& transform, const std::string& object, bool is_animated) {
     for (const Json& json : mesh["primitives"].elements()) {
       if (json["mode"].integer_or(kFirstTriangleMode) < kFirstTriangleMode) {
         warnings_.unsupported(Unsupported::kGeometry, json.place(),
@@ -150,7 +180,7 @@ class Planner {
       const PrimitiveSource source(document_, json);
       const ImportedMaterial& material = material_of(json, has_vertex_colors(source));
       plan_.meshes.push_back(
-          {prototype, transform, {source, material, poses[0], warnings_}, object});
+          {prototype, transform, {source, material, poses[0], warnings_}, object, is_animated});
       for (const Pose& pose : poses.subspan(1)) {
         const Vec3d shift = pose.skin ? pose.skin->origin() - poses[0].skin->origin() : Vec3d{};
         plan_.meshes.back().later_keys.emplace_back(Primitive(source, material, pose, warnings_),

@@ -10,6 +10,7 @@ struct PlannedMesh {
   Transform transform;
   Primitive primitive;
   std::string object;
+  bool is_animated = false;
   // If it deforms: its later poses, and how far the origin of each is from the first's.
   std::vector<std::pair<Primitive, Vec3f>> later_keys;
 };
@@ -20,6 +21,7 @@ struct PlannedInstances {
   std::string place;
   std::shared_ptr<const InstanceArray> array;  // Null for a single instance.
   std::string object;
+  bool is_animated = false;
 };
 
 // What is to be read from the buffers, and under which keys. A prototype's key depends on no index,
@@ -29,8 +31,9 @@ struct ScenePlan {
   std::vector<PlannedInstances> instances;
 };
 
-// A mesh that is shown more than once in the same pose becomes a prototype. A planned mesh takes
-// kilobytes, so the plan is given to `take` in parts. The sink only counts the planner's tables.
+// A mesh that is shown more than once in the same pose becomes a prototype, as does a large one
+// that an animation moves as a whole. A planned mesh takes kilobytes, so the plan is given to
+// `take` in parts. The sink only counts the planner's tables.
 void plan_scene(const Document& document, const NodeTree& nodes, Textures& textures,
                 SceneSink& sink, Warnings& warnings, const std::function<void(ScenePlan)>& take);
 

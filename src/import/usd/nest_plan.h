@@ -21,6 +21,7 @@ struct Prototype {
     uint64_t count;
     uint64_t key_count;
     InstanceNumber first_number;
+    bool is_animated = false;
   };
 
   // One that comes to no more instances than this is never a nest.
@@ -31,6 +32,7 @@ struct Prototype {
   AssetKey key = 0;  // Of its meshes.
   bool has_meshes = false;
   std::atomic<bool> emits = false;  // One of those does.
+  bool is_animated = false;         // Anything in it is, so its key and its bounds may be too.
   bool is_volume = false;
   bool holds_volumes = false;
   bool is_placed = false;  // It may then change no more, which rules out cycles.

@@ -31,6 +31,7 @@ Prototype* Prototypes::receive_geometry(const Record& record, Vec3d origin) {
   if (!into) return nullptr;
   Prototype& prototype = open(into);
   prototype.has_meshes = true;
+  prototype.is_animated |= record.fields()["is_animated"].boolean_or(false);
   prototype.origins.add(origin);
   return &prototype;
 }
@@ -53,9 +54,10 @@ void Prototypes::charge_entry(const std::string& place, std::string_view what) {
 }
 
 Prototype::Copies Prototypes::keep(Prototype& prototype, std::span<const Transform> transforms,
-                                   size_t key_count, InstanceNumber first_number) {
-  const Copies copies{&prototype, transforms_.size(), transforms.size() / key_count, key_count,
-                      first_number};
+                                   size_t key_count, InstanceNumber first_number,
+                                   bool is_animated) {
+  const Copies copies{&prototype, transforms_.size(), transforms.size() / key_count,
+                      key_count,  first_number,       is_animated};
   for (const Transform& transform : transforms) transforms_.push_back(transform);
   return copies;
 }
@@ -69,7 +71,7 @@ void Prototypes::for_each(const Copies& copies,
         transforms_.read(copies.first_transform + first, min(most, copies.count * keys - first));
     for (size_t i = 0; i < some.size(); i += keys)
       take({TransformKeys(std::span(some).subspan(i, keys)),
-            after(copies.first_number, (first + i) / keys)});
+            after(copies.first_number, (first + i) / keys), copies.is_animated});
   }
 }
 
@@ -86,18 +88,21 @@ void Prototypes::add_instances(const Record& record) {
   if (transforms.empty()) return;
   InstanceNumber first;
   if (fields["first_number"]) first = fields["first_number"].integer();
+  const bool is_animated = fields["is_animated"].boolean_or(false);
 
   if (fields["into"])
-    return add_copies(open(fields["into"]), keep(prototype, transforms, keys, first),
+    return add_copies(open(fields["into"]), keep(prototype, transforms, keys, first, is_animated),
                       record.place());
   const Target world{record.place(), fields["place"].text()};
   if (prototype.flat_instances() <= Prototype::kFewInstances) {
     for (size_t i = 0; i < transforms.size(); i += keys)
       place(prototype,
-            {TransformKeys(std::span(transforms).subspan(i, keys)), after(first, i / keys)}, world);
+            {TransformKeys(std::span(transforms).subspan(i, keys)), after(first, i / keys),
+             is_animated},
+            world);
     return;
   }
-  const Waiting waiting{keep(prototype, transforms, keys, first), world.place.size(),
+  const Waiting waiting{keep(prototype, transforms, keys, first, is_animated), world.place.size(),
                         world.object.size()};
   prototype.in_world += waiting.copies.count;
   waiting_.add(bytes_of(std::span(&waiting, 1)));
@@ -118,6 +123,7 @@ void Prototypes::add_copies(Prototype& outer, const Copies& copies, const std::s
   });
   outer.inner_instances += static_cast<double>(copies.count) * inner.flat_instances();
   outer.holds_volumes = outer.holds_volumes || inner.holds_volumes || inner.is_volume;
+  outer.is_animated |= copies.is_animated || inner.is_animated;
   if (outer.place.empty()) outer.place = place;
 }
 
@@ -131,7 +137,7 @@ void Prototypes::add_volume(const Record& record, const std::function<Transform(
   inner.has_meshes = inner.is_volume = true;
   inner.origins.add(Vec3d{});
   close(inner);
-  add_copies(outer, keep(inner, std::array{fill(inner.key)}, 1, {}), record.place());
+  add_copies(outer, keep(inner, std::array{fill(inner.key)}, 1, {}, false), record.place());
 }
 
 void Prototypes::finish() {
@@ -161,7 +167,7 @@ void Prototypes::finish() {
 
 void Prototypes::place(const Prototype& prototype, const Placing& placing, const Target& target) {
   if (prototype.is_nest) {
-    give(key_of_nest(prototype), prototype.holds_volumes,
+    give(prototype, key_of_nest(prototype),
          placing * Placing{Transform::translate(origin_of_nest(prototype))}, target);
   } else {
     place_members(prototype, placing, target);
@@ -170,8 +176,7 @@ void Prototypes::place(const Prototype& prototype, const Placing& placing, const
 
 void Prototypes::place_members(const Prototype& prototype, const Placing& placing,
                                const Target& target) {
-  if (prototype.has_meshes && !prototype.is_lifted)
-    give(prototype.key, prototype.is_volume, placing, target);
+  if (prototype.has_meshes && !prototype.is_lifted) give(prototype, prototype.key, placing, target);
   for (const Copies& copies : prototype.copies) {
     const Prototype& inner = *copies.prototype;
     if (inner.holds_lifted && inner.members == 0) continue;
@@ -181,7 +186,7 @@ void Prototypes::place_members(const Prototype& prototype, const Placing& placin
 
 void Prototypes::place_lifted(const Prototype& prototype, const Placing& placing,
                               const Target& target) {
-  if (prototype.is_lifted) give(prototype.key, false, placing, target);
+  if (prototype.is_lifted) give(prototype, prototype.key, placing, target);
   for (const Copies& copies : prototype.copies) {
     const Prototype& inner = *copies.prototype;
     if (!inner.holds_lifted) continue;
@@ -189,12 +194,13 @@ void Prototypes::place_lifted(const Prototype& prototype, const Placing& placing
   }
 }
 
-void Prototypes::give(AssetKey key, bool has_volumes, const Placing& placing,
+void Prototypes::give(const Prototype& prototype, AssetKey key, const Placing& placing,
                       const Target& target) {
-  const std::optional<Course> solid = placing.keys.invertible_course();
+  std::optional<Course> solid = placing.keys.invertible_course();
   if (!solid) return;
+  solid->is_animated = placing.is_animated || prototype.is_animated;
   uint64_t id = instance_id(key, *solid, target.object);
-  if (has_volumes) {
+  if (key == prototype.key ? prototype.is_volume : prototype.holds_volumes) {
     charge_entry(target.place, "of volumes");
     if (const uint64_t earlier = copies_of_volumes_[id ^ target.nest]++; earlier > 0)
       id = hash_of(id, earlier) | 1;

@@ -35,11 +35,13 @@ class Prototypes {
   // Where an instance stands, and which primvars it has.
   struct Placing {
     Placing operator*(const Placing& inner) const {
-      return {keys * inner.keys, inner.number ? inner.number : number};
+      return {keys * inner.keys, inner.number ? inner.number : number,
+              is_animated || inner.is_animated};
     }
 
     TransformKeys keys;
     InstanceNumber number;
+    bool is_animated = false;
   };
   using Copies = Prototype::Copies;
   // Where instances go.
@@ -59,14 +61,15 @@ class Prototypes {
   void close(Prototype& prototype);
   void charge_entry(const std::string& place, std::string_view what);
   Copies keep(Prototype& prototype, std::span<const Transform> transforms, size_t key_count,
-              InstanceNumber first_number);
+              InstanceNumber first_number, bool is_animated);
   void add_copies(Prototype& outer, const Copies& copies, const std::string& place);
   void for_each(const Copies& copies, const std::function<void(const Placing&)>& take) const;
 
   void place(const Prototype& prototype, const Placing& placing, const Target& target);
   void place_members(const Prototype& prototype, const Placing& placing, const Target& target);
   void place_lifted(const Prototype& prototype, const Placing& placing, const Target& target);
-  void give(AssetKey key, bool has_volumes, const Placing& placing, const Target& target);
+  // The key is that of the prototype's meshes, or of its nest.
+  void give(const Prototype& prototype, AssetKey key, const Placing& placing, const Target& target);
 
   SceneSink& sink_;
   uint64_t memory_;

@@ -142,8 +142,10 @@ class StreamReader {
     std::optional<uint64_t> light_shape;
     if (const Json number = record.fields()["light_shape"]) light_shape = number.integer();
     tasks_.run([this, light_shape, geometry = std::move(geometry), transform = *transform,
-                prototype, key, memory, place = record.place()] {
+                prototype, key, memory, place = record.place(),
+                is_animated = record.fields()["is_animated"].boolean_or(false)] {
       const MeshOutput output = [&](Mesh mesh) {
+        mesh.is_animated = is_animated;
         if (light_shape) light_shapes_.add(*light_shape, mesh, transform);
         if (prototype != nullptr && !is_black(mesh.material->parameters.emission) &&
             !mesh.material->network.facts().stores_emission)

@@ -143,6 +143,36 @@ TEST(BakePlan, GivesTheBakersScene) {
   EXPECT_EQ(id_of(Planned({}, {}).bake()), id_of(Baked({}, {}).scene));
 }
 
+// A walker and its cart cross the ground.
+TestScene walk(float frame, bool is_animated = true) {
+  TestScene scene;
+  scene.add(terrain(0, 100));
+  scene.add(terrain(0, 3, {}, 1), {}, 50);
+  scene.scatter(50, 1, 500);
+  if (frame == 0) return scene;
+  Mesh walker = with_material(terrain(0, 40, {9 * frame, 0, 50}, 20), glowing(1));
+  Course cart = Transform::translate({9 * frame, 0, 40});
+  walker.is_animated = cart.is_animated = is_animated;
+  scene.add(walker);
+  scene.calls.emplace_back(
+      [=](SceneSink& sink) { sink.add_instance(instance_id(50, cart), 50, cart, "a cart"); });
+  return scene;
+}
+
+TEST(BakePlan, LeavesTheSetAsItWouldBeWithoutWhatIsAnimated) {
+  const ScenePart set = Baked(walk(0), kSmallRegions).scene.whole;
+  for (const float frame : {1, 5}) {
+    const SceneDescription scene = Planned(walk(frame), kSmallRegions).bake();
+    EXPECT_EQ(id_of(scene), id_of(Baked(walk(frame), kSmallRegions).scene));
+    ASSERT_GT(scene.whole.regions.size(), set.regions.size());
+    for (size_t region = 0; region < set.regions.size(); ++region)
+      EXPECT_EQ(scene.whole.regions[region].blob, set.regions[region].blob);
+    const ScenePart mixed = Baked(walk(frame, false), kSmallRegions).scene.whole;
+    EXPECT_EQ(scene.whole.counts.triangles, mixed.counts.triangles);
+    EXPECT_EQ(BlobId::of(bytes_of(scene.whole.lights)), BlobId::of(bytes_of(mixed.lights)));
+  }
+}
+
 void add_members(TestScene& scene, AssetKey nest, AssetKey key, int count, double spread) {
   Random random(nest + key);
   for (int i = 0; i < count; ++i) {

@@ -7,7 +7,7 @@ from edited_scenes import Cost
 from farm import FarmTest
 from harness import read_exr
 from test_gltf import MATTE, Glb
-from usd_stages import UsdTest, prim, square
+from usd_stages import UsdTest, at, prim, square
 
 FRAME = ("--resolution", "64x64", "--spp", 2)
 
@@ -62,6 +62,57 @@ class Gltf(FarmTest):
         self.ferry("render", "slide.glb", *FRAME, "--time", 2, "--frames", "4-5", "-o", "#.exr")
         for name in ("4.exr", "5.exr"):
             self.assertAlmostEqual(middle_column(read_exr(self.folder / name)["R"]), 24, delta=0.3)
+
+
+def rough_points(side, seed, size=1):
+    x, y = numpy.meshgrid(*2 * [numpy.linspace(0, size, side)])
+    z = numpy.random.default_rng(seed).uniform(-0.1, 0.1, x.shape)
+    return list(map(tuple, numpy.stack([x, y, z], -1).reshape(-1, 3).round(3).tolist()))
+
+
+def sheet(name, side, *body):
+    first = (numpy.arange(side - 1) + side * numpy.arange(side - 1)[:, None]).reshape(-1, 1)
+    faces = f"int[] faceVertexIndices = {(first + (0, 1, side + 1, side)).ravel().tolist()}"
+    counts = f"int[] faceVertexCounts = {[4] * len(first)}"
+    return prim("Mesh", name, faces, counts, 'uniform token subdivisionScheme = "none"', *body)
+
+
+def slides(*places):
+    return at(0, 0) + f"\ndouble3 xformOp:translate.timeSamples = {dict(enumerate(places, 1))}"
+
+
+class Sets(UsdTest):
+    WALL = sheet("wall", 60, f"point3f[] points = {rough_points(60, 0, 8)}", slides((0, 0, 0), (0, 0, 0)))
+    POSES = {frame: rough_points(5, frame, 2) for frame in (1, 2)}
+
+    def blobs(self, frame, *prims):
+        """Their sizes by their names, without the index."""
+        folder = self.folder / f"baked{len(self.files())}"
+        self.ferry("bake", self.stage(*prims), "--time", frame, "--region-size", "16KB", "-o", folder)
+        head = (folder / "scene.json").read_text()
+        return {path.name: path.stat().st_size for path in folder.glob("blobs/*/*") if path.name not in head}
+
+    def test_nothing_that_is_animated_changes_a_region_of_the_set(self):
+        instancer = ("rel prototypes = <leaf>", "int[] protoIndices = [0]", square("leaf"))
+        cast = [
+            sheet("flag", 5, f"point3f[] points.timeSamples = {self.POSES}", at(1, 1)),
+            prim("Xform", "sled", slides((3, 0, 0), (6, 2, 0)), square("tile")),
+            prim("Scope", "ghost", 'token visibility.timeSamples = {1: "inherited", 2: "invisible"}', square("a", 5, 3)),
+            prim("PointInstancer", "leaves", *instancer, "point3f[] positions.timeSamples = {1: [(7, 3, 0)], 2: [(7, 1, 0)]}"),
+            sheet("cart", 50, f"point3f[] points = {rough_points(50, 3)}", slides((0, 3, 0), (2, 3, 0))),
+        ]
+        bare = self.blobs(1, self.WALL)
+        first, second = (self.blobs(frame, *cast, self.WALL) for frame in (1, 2))
+        self.assertLessEqual(bare.keys(), first.keys() & second.keys())
+        # The cart is large and rigid, so only its place is new.
+        self.assertLess(sum(second[name] for name in second.keys() - first.keys()), 4000)
+
+    def test_a_frame_has_the_pixels_of_a_still_in_its_pose(self):
+        flags = {"frame": f"points.timeSamples = {self.POSES}", "still": f"points = {self.POSES[2]}"}
+        for name, points in flags.items():
+            stage = self.stage(self.WALL, sheet("flag", 5, f"point3f[] {points}", at(1, 1)))
+            self.ferry("render", stage, "--time", 2, *FRAME, "-o", f"{name}.exr")
+        self.ferry("diff", "frame.exr", "still.exr")
 
 
 class Usd(FarmTest, UsdTest):

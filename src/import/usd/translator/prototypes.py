@@ -19,7 +19,7 @@ from geometry.curves import read_curves
 from geometry.instance_tables import fit_a_table, write_tables
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
 from geometry.meshes import read_mesh, shown_subsets
-from geometry.movers import Batch, change_of_form, keys_of_copies, shutter_of, with_keys
+from geometry.movers import Batch, change_of_form, is_animated, is_worth_carrying, keys_of_copies, shutter_of, with_keys
 from geometry.origins import origin_of, recentered
 from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
@@ -326,6 +326,8 @@ class SceneWriter:
             scope,
             transform=numpy.identity(4),
             motion=None,
+            travels=False,
+            blinks=False,
             is_reset=False,
             prototypes=(*scope.prototypes, (root.GetPath(), identity)),
         )
@@ -378,12 +380,15 @@ class SceneWriter:
         with blaming(item.prim.GetPath()):
             if isinstance(item, Copies):
                 self._write_copies(item, space)
-            elif (space is self.world and any(look.needs_prototype for look in item.looks)) or (
+            elif (space is self.world and self._is_better_as_prototype(item)) or (
                 item.scope.motion and keys_of_copies(self._context, item.prim, item.scope, *ONE_COPY).shape[1] > 1
             ):
                 self._write_copies(self._as_prototype(item, space), space)
             else:
                 self._write_surface(item, space, self._add_light_on(item, space))
+
+    def _is_better_as_prototype(self, item: Surface) -> bool:
+        return any(look.needs_prototype for look in item.looks) or is_worth_carrying(self._context, item.prim, item.scope)
 
     def _as_prototype(self, item: Surface, space: Space) -> Copies:
         """Only an instance can have a transform that moves. Its geometry is then the same in every frame, too."""
@@ -402,17 +407,18 @@ class SceneWriter:
         if part:
             tail, inner = tail + item.way_to_parts + part[0], part[1]
             values = {**values, **inner.visibility}
+        flags = {"is_animated": True} if is_animated(self._context, item.prim, item.scope) else {}
         if space is self.world:
             drawn = inner.drawn if item.prim.IsInstance() and inner else []
             self.objects.setdefault(f"{path}{tail}", Object(path, values, drawn))
-            return {"place": f"{path}{tail}", "into": None}
+            return {"place": f"{path}{tail}", "into": None, **flags}
         if values:
             name = _within(path if tail else item.scope.visibility.source, space.root) + tail
             space = space.parts.setdefault(name, Space(digest(space.key, name), root=space.root, visibility=values))
         space.has_geometry = True
         if space.drawn[-1:] != [own := _within(path, space.root)]:
             space.drawn.append(own)
-        return {"place": str(path), "into": space.key}
+        return {"place": str(path), "into": space.key, **flags}
 
     def _add_light_on(self, surface: Surface, space: Space) -> dict:
         """Returns the field by which its triangles reach that light."""

@@ -6,6 +6,7 @@ import functools
 import numpy
 from pxr import Gf, Sdf, UsdGeom, UsdShade, UsdSkel
 
+from composition.animation import travels
 from composition.distinct import ACTIVE_PRIMS
 from composition.rigs import skeletons_under
 from composition.stage import UnreadablePayload
@@ -26,6 +27,8 @@ class Scope:
     hidden_purposes: frozenset = frozenset()  # By the VisibilityAPI.
     visibility: Visibility = dataclasses.field(default_factory=Visibility)
     motion: Motion | None = None  # Of the transform, if it may change while the shutter is open.
+    travels: bool = False  # Whether the transform differs in another frame.
+    blinks: bool = False  # Whether another frame may hide it.
     blur_scale: float = 1
     binds_collections: bool = False
     skeletons: UsdSkel.Cache | None = None
@@ -128,9 +131,13 @@ class Traversal:
         if prim.HasAPI(UsdGeom.VisibilityAPI):
             changes["hidden_purposes"] = self._hidden_purposes(prim, outer.hidden_purposes)
         changes["visibility"] = outer.visibility.under(self._context, prim)
+        if self._stage.is_animated and (shown := prim.GetAttribute("visibility")) and shown.ValueMightBeTimeVarying():
+            changes["blinks"] = True
         if xformable := UsdGeom.Xformable(prim):
             local = normalized(xformable.GetLocalTransformation(self._context.time))
             motion = self._motion_of(xformable)
+            if self._stage.is_animated and xformable.TransformMightBeTimeVarying() and travels(xformable):
+                changes["travels"] = True
             if xformable.GetResetXformStack():
                 placed = Scope(local, motion=motion)
                 for placement in outer.placements:

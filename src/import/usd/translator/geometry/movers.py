@@ -7,6 +7,7 @@ from typing import Any
 import numpy
 from pxr import Usd, UsdGeom
 
+from composition.animation import changes_form
 from composition.samples import SHAPING, SPEEDS
 from composition.traversal import Scope, compose
 from context import Context
@@ -17,6 +18,7 @@ Fields = dict[str, Any]
 
 # As shares of how far a value goes. A key of a transform costs little, and one of many points or copies much.
 CLOSE_FOR_ONE, CLOSE_FOR_MANY = 2e-3, 1e-2
+MANY_POINTS = 2048
 HALF_ROUNDING = 2.0**-8  # Of a matrix that is made from an instancer's orientations.
 
 
@@ -31,6 +33,20 @@ class Batch:
 def shutter_of(context: Context, scope: Scope) -> Shutter:
     shutter: Shutter = context.shutter()
     return shutter.scaled(scope.blur_scale)
+
+
+def deforms(context: Context, prim: Usd.Prim, scope: Scope) -> bool:
+    """From one frame to another."""
+    return bool(context.stage.is_animated and (changes_form(prim) or _posing_attributes(context, prim, scope)))
+
+
+def is_animated(context: Context, prim: Usd.Prim, scope: Scope) -> bool:
+    return scope.travels or scope.blinks or deforms(context, prim, scope)
+
+
+def is_worth_carrying(context: Context, prim: Usd.Prim, scope: Scope) -> bool:
+    """Whether it travels as a whole, and would cost more to bake for each frame than to trace as an instance."""
+    return scope.travels and not deforms(context, prim, scope) and len(context.get(prim, "points", ())) >= MANY_POINTS
 
 
 def change_of_form(
