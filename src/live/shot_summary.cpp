@@ -27,6 +27,7 @@ Json summarize_light(Light light, size_t index, const WorkingCopy& copy, const L
   for (const char* key : {"look_at", "rotation"}) {
     if (stated.contains(key)) summary[key] = stated[key];
   }
+  summary["stated_blockers"] = stated.value("blockers", Json::array());
   return summary;
 }
 

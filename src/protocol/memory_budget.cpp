@@ -48,9 +48,11 @@ uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64
     if (sky != nullptr && !sky->image.empty()) ++skies;
     const auto* spot = std::get_if<SpotLight>(&light.source);
     if (spot != nullptr && spot->has_shown_ball()) ++emitters;
+    if (spot != nullptr && !spot->doors.are_open()) ++emitters;
     const auto* area = std::get_if<AreaLight>(&light.source);
     emitters += area != nullptr ? emitter_count(*area) : 1;
     if (area != nullptr && !area->beam.is_even()) ++emitters;
+    emitters += 2 * light.blockers.size();
   }
   // Skies share an image, but each has a grid of its own. The first is among the three copies.
   const uint64_t grid =

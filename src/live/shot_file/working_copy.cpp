@@ -47,7 +47,7 @@ bool is_valid(const std::string& text, const WorkingCopy::Read& read) try {
 void check_values(const Json& values) {
   if (!values.is_object() && !values.is_null()) throw BadInput("a change must be an object");
   for (const auto& [key, value] : values.items()) {
-    if (key == "group" && value.is_string()) continue;
+    if ((key == "group" && value.is_string()) || (key == "blockers" && value.is_array())) continue;
     const bool is_plain = value.is_array() ? std::ranges::all_of(value, &Json::is_number)
                                            : value.is_primitive() && !value.is_string();
     if (!is_plain) throw BadInput("a change may set only numbers, lists of them, true and false");
@@ -82,8 +82,14 @@ void take_back(Json& object, const Json& file, const Json& changes) {
 
 void set_values(std::string& text, const Json& document, const Path& object, const Json& values) {
   for (const auto& value : values.items()) {
-    set_json_text(text, at_first_key(document, at_first_key(document, object) / value.key()),
-                  to_json_text(value.value()));
+    const Path path = at_first_key(document, at_first_key(document, object) / value.key());
+    if (value.key() == "blockers") {  // The list may have comments, which must stay.
+      Json whole = parse_json_text(text);
+      whole[path] = value.value();
+      set_json_values(text, to_json_text(whole));
+    } else {
+      set_json_text(text, path, to_json_text(value.value()));
+    }
   }
 }
 

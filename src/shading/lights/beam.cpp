@@ -39,7 +39,12 @@ SpotLight as_spot(const AreaLight& light) {
           .ies_normalized = beam.ies_normalized,
           .fades_by_angle = true,
           .focus = beam.focus,
-          .focus_tint = beam.focus_tint};
+          .focus_tint = beam.focus_tint, .doors = beam.doors};
+}
+
+Vec3d top_of_doors(const AreaLight& light) {
+  const auto* rectangle = std::get_if<RectangleShape>(&light.shape);
+  return rectangle != nullptr ? rectangle->edge_v : light.beam.ies_up;
 }
 
 }  // namespace
@@ -60,18 +65,22 @@ size_t LightFiles::resident_bytes() const {
 }
 
 Beam::Beam(const SpotLight& light, const Gobo* gobo, const IesProfile* profile)
+    : Beam(light, gobo, profile, light.up) {}
+
+Beam::Beam(const SpotLight& light, const Gobo* gobo, const IesProfile* profile, Vec3d top_of_doors)
     : axis_(to_float(normalize(light.direction))),
       inner_(versine_of_degrees(light.inner_angle)),
       outer_(versine_of_degrees(light.outer_angle)),
       fades_by_angle_(light.fades_by_angle) {
-  if (gobo == nullptr && profile == nullptr && light.focus == 0) return;
+  if (gobo == nullptr && profile == nullptr && light.focus == 0 && light.doors.are_open()) return;
+  auto doors = light.doors.are_open() ? nullptr : std::make_unique<const BarnDoors>(light.doors, light.direction, top_of_doors);
   shape_ =
       std::make_unique<const Shape>(Shape{to_float(Aim(light.direction, light.up).up), light.focus,
-                                          light.focus_tint, light.ies_normalized, gobo, profile});
+                                          light.focus_tint, light.ies_normalized, gobo, profile, std::move(doors)});
 }
 
 Beam::Beam(const AreaLight& light, const IesProfile* profile)
-    : Beam(as_spot(light), nullptr, profile) {}
+    : Beam(as_spot(light), nullptr, profile, top_of_doors(light)) {}
 
 float Beam::cone_falloff(Vec3f outward) const {
   const float off_axis = versine_between(axis_, outward);
@@ -87,7 +96,7 @@ float Beam::cone_falloff(Vec3f outward) const {
 Rgb Beam::shaping(Vec3f outward) const {
   Rgb factor = Rgb::gray(1);
   if (!has_shaping()) return factor;
-  const auto& [up, focus, focus_tint, is_normalized, gobo, profile] = *shape_;
+  const auto& [up, focus, focus_tint, is_normalized, gobo, profile, doors] = *shape_;
   const Vec3f local{dot(outward, cross(axis_, up)), dot(outward, up), dot(outward, axis_)};
   if (gobo != nullptr) {
     const float outer_tangent = std::sqrt(outer_ * (2 - outer_)) / (1 - outer_);
@@ -98,13 +107,14 @@ Rgb Beam::shaping(Vec3f outward) const {
     const float kept = cosine > 0 ? to_float(elementary::pow(cosine, double{focus})) : 0;
     factor = filtered_light(factor, focus_tint * (1 - kept) + Rgb::gray(kept));
   }
+  if (doors) factor *= doors->opening(outward);
   if (profile == nullptr) return factor;
   return scaled_light(factor, Rgb::gray(profile->candelas(local)));
 }
 
 double Beam::mean_shaping() const {
   if (!has_shaping()) return 1;
-  const auto& [up, focus, focus_tint, is_normalized, gobo, profile] = *shape_;
+  const auto& [up, focus, focus_tint, is_normalized, gobo, profile, doors] = *shape_;
   const double mean =
       (gobo != nullptr ? gobo->mean() : 1) * (profile != nullptr ? profile->mean() : 1);
   if (focus == 0) return mean;
@@ -118,7 +128,8 @@ Rgb Beam::normalized(Rgb color) const {
 }
 
 double Beam::reach() const {
-  return profile() != nullptr ? min(angle_of(outer_), profile()->reach()) : angle_of(outer_);
+  const double cone = doors() != nullptr ? min(angle_of(outer_), doors()->reach()) : angle_of(outer_);
+  return profile() != nullptr ? min(cone, profile()->reach()) : cone;
 }
 
 double Beam::half_way() const {

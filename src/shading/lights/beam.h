@@ -4,6 +4,7 @@
 #include <map>
 #include <memory>
 
+#include "shading/lights/barn_doors.h"
 #include "shading/lights/gobo.h"
 #include "shading/lights/ies_profile.h"
 #include "shading/shot/light_settings.h"
@@ -28,7 +29,7 @@ class LightFiles {
 };
 
 // How a light's brightness depends on the direction in which a ray leaves it: the product of a
-// cone, a focus, a profile and a gobo, all about one axis. Directions have unit length.
+// cone, a focus, a profile, a gobo and barn doors, all about one axis. Directions have unit length.
 class Beam {
  public:
   Beam() = default;  // It is even in all directions.
@@ -52,7 +53,7 @@ class Beam {
   // The power of the cosine that bounds its focus in every channel.
   float sharpness() const { return shape_ && is_black(shape_->focus_tint) ? shape_->focus : 0; }
 
-  size_t resident_bytes() const { return shape_ ? sizeof(Shape) : 0; }
+  size_t resident_bytes() const { return (shape_ ? sizeof(Shape) : 0) + (doors() != nullptr ? sizeof(BarnDoors) : 0); }
 
  private:
   // Most beams are a bare cone, and have none of this.
@@ -63,8 +64,12 @@ class Beam {
     bool is_normalized;
     const Gobo* gobo;
     const IesProfile* profile;
+    std::unique_ptr<const BarnDoors> doors;
   };
 
+  Beam(const SpotLight& light, const Gobo* gobo, const IesProfile* profile, Vec3d top_of_doors);
+
+  const BarnDoors* doors() const { return shape_ ? shape_->doors.get() : nullptr; }
   const IesProfile* profile() const { return shape_ ? shape_->profile : nullptr; }
 
   Vec3f axis_{0, 0, 1};

@@ -56,7 +56,8 @@ LightControls::LightControls(const Shot& shot, AreaLightVisibility areas,
       groups_(shot),
       receivers_(shot.lights, &Light::illuminates),
       blockers_(shot.lights, &Light::shadowed_by),
-      receiver_table_(std::move(receivers)) {
+      receiver_table_(std::move(receivers)),
+ filters_(std::make_shared<const LightFilters>(shot.lights)) {
   for (const GroupSetting& group : shot.groups) factors_[group.name] = group.tint * group.gain;
 }
 
@@ -82,7 +83,7 @@ LightTraits LightControls::traits(const Light& light) const {
           area == nullptr || area->opaque,
           false,
           light.diffuse,
-          light.specular};
+          light.specular, filters_->of(light)};
 }
 
 Rgb LightControls::factor_of(std::string_view group) const {

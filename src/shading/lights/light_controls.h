@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "shading/lights/light_filters.h"
 #include "shading/lights/light_groups.h"
 #include "shading/lights/link_sets.h"
 
@@ -27,6 +28,7 @@ struct LightTraits {
   bool is_only_mirrored = false;  // It is the ball of a lamp, and that lamp is sampled for it.
   float diffuse = 1;
   float specular = 1;
+  LightFilter filter = 0;
 
   // A spread ray takes the factor that all lobes have, and the surplus for its specular share.
   // Light sampling adds what that leaves.
@@ -94,6 +96,7 @@ class LightControls {
   LightTraits traits(const Light& light) const;
   bool hides_area_lights() const { return areas_.is_hidden; }
   const std::shared_ptr<const LinkTable>& receiver_table() const { return receiver_table_; }
+  const std::shared_ptr<const LightFilters>& filters() const { return filters_; }
   const LightGroups& groups() const { return groups_; }
   // Its gain times its tint.
   Rgb factor_of(std::string_view group) const;
@@ -108,6 +111,7 @@ class LightControls {
   LinkSets receivers_;
   LinkSets blockers_;
   std::shared_ptr<const LinkTable> receiver_table_;
+  std::shared_ptr<const LightFilters> filters_;
   std::map<std::string, Rgb, std::less<>> factors_;  // By the name of the group.
 };
 

@@ -139,6 +139,8 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
       moving_rows_(table, row_anchors_, row_motions),
       focus_(anchors.grid.anchor_of(anchors.camera - scene_origin)),
       baked_(std::move(baked)),
+      filters_(controls.filters()),
+      scene_origin_(scene_origin),
       links_(controls.receiver_table()),
       move_(!moving_rows_.empty()) {
   // Returns the anchor of the next lamp, in the shot's coordinates.
@@ -253,6 +255,21 @@ void Lights::build_trees(const RowFilter& keeps_row) {
   }
 }
 
+Rgb Lights::filtered(Rgb radiance, const LightTraits& traits, const Receiver& receiver, Vec3f direction, float distance) const {
+  if (traits.filter == 0) return radiance;
+  const Vec3d point = scene_origin_ + Ray{receiver.position, direction, receiver.excess}.start();
+  return filtered_light(radiance, filters_->transmittance(traits.filter, point, direction, distance));
+}
+
+WideRgb Lights::filtered(Mask lanes, const LightSamples& light, const Receivers& receivers, auto traits_at) const {
+  if (filters_->empty()) return light.radiance;
+  PerLane<Rgb> left;
+  for (const int lane : lanes) {
+    left[lane] = filtered(in_lane(light.radiance, lane), traits_at(lane), in_lane(receivers, lane), in_lane(light.direction, lane), light.distance[lane]);
+  }
+  return gather([&](int lane) { return left[lane]; });
+}
+
 // The point is about the focus.
 float Lights::brightness_toward(uint32_t emitter, Vec3f point) const {
   if (emitter < first_lamp())
@@ -285,6 +302,7 @@ LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_p
   };
   odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24, sample_infinite,
             sample_tree);
+  samples.radiance = filtered(samples.pdf > 0, samples, receivers, [&](int lane) { return origins[lane].traits; });
   return samples;
 }
 
@@ -337,6 +355,7 @@ LightSamples Lights::sample(Mask lanes, const PerLane<ChosenLight>& chosen,
     samples = select(drawn, infinite_[i].sample(receivers, u_point), samples);
     for (const int lane : drawn) origins[lane].traits = infinite_[i].traits;
   }
+  samples.radiance = filtered(samples.pdf > 0, samples, receivers, [&](int lane) { return origins[lane].traits; });
   if (!has_lobe_factors_) return samples;
   samples.radiance =
       samples.radiance * gather([&](int lane) { return origins[lane].traits.diffuse; });
@@ -349,7 +368,8 @@ Emissions Lights::emission(Mask lanes, const PerLane<ChosenLight>& chosen,
   for (uint32_t i = 0; i < visible_infinite_count_; ++i) {
     const Mask drawn = lanes && gather(chosen, &ChosenLight::index) == i;
     if (!any(drawn)) continue;
-    const Emissions found = infinite_[i].emission(receivers, direction);
+    Emissions found = infinite_[i].emission(receivers, direction);
+    found.radiance = filtered(drawn, {direction, kInfinity, found.radiance}, receivers, [&](int) { return infinite_[i].traits; });
     all = {select(drawn, found.radiance * Floats(infinite_[i].traits.diffuse), all.radiance),
            select(drawn, found.pdf, all.pdf)};
   }
@@ -443,6 +463,10 @@ AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction, const Ar
     const Rgb radiance = lamps_[areas_.lamp_of(hit.emitter)].radiance(outward);
     surface.emission = {surface.emission.radiance * radiance, 0};
   }
+  if (kind != RayKind::kCamera && !filters_->empty()) {
+    const float as_sampled = areas_.shadow_distance({from.position, direction, from.excess}, hit);
+    surface.emission.radiance = filtered(surface.emission.radiance, traits_of(hit.emitter), from, direction, as_sampled);
+  }
   surface.emission.pdf = pdf_with_choice(surface.emission.pdf, hit.emitter, from);
   return surface;
 }
@@ -489,6 +513,9 @@ void Lights::look_at_sky(
     hide_from(!from_camera && !spread, RayKind::kSpecular);
     if (traits.receivers != 0)
       found.radiance = select(is_linked(from, traits.receivers), found.radiance, WideRgb{});
+    if (traits.filter != 0) {
+      found.radiance = select(from_camera, found.radiance, filtered(!from_camera, {direction, kInfinity, found.radiance}, from, [&](int) { return traits; }));
+    }
     see(found, traits);
   }
 }
@@ -497,7 +524,7 @@ size_t Lights::resident_bytes() const {
   size_t bytes =
       areas_.resident_bytes() + allocated_bytes(lamps_, lamp_traits_, lamp_anchors_, infinite_);
   for (const auto& entry : skies_) bytes += allocated_bytes(entry.second->texels);
-  bytes += files_.resident_bytes() + baked_.resident_bytes();
+  bytes += files_.resident_bytes() + baked_.resident_bytes() + filters_->resident_bytes();
   for (const Lamp& lamp : lamps_) bytes += lamp.resident_bytes();
   for (const Tree& one : trees_)
     bytes += sizeof(one) + one.tree.resident_bytes() + allocated_bytes(one.emitters);

@@ -176,6 +176,9 @@ class Lights {
                               PerLane<LightOrigin>& origins) const;
   LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
                            PerLane<LightOrigin>& origins) const;
+  // What a light's blockers leave of its radiance. The second takes each lane's `traits_at(lane)`.
+  Rgb filtered(Rgb radiance, const LightTraits& traits, const Receiver& receiver, Vec3f direction, float distance) const;
+  WideRgb filtered(Mask lanes, const LightSamples& light, const Receivers& receivers, auto traits_at) const;
   float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
 
   LightFiles files_;
@@ -191,6 +194,8 @@ class Lights {
   Vec3f focus_;
   float most_slack_ = 0;  // Of the table's rows.
   BakedGlows baked_;
+  std::shared_ptr<const LightFilters> filters_;
+  Vec3d scene_origin_;
   std::shared_ptr<const LinkTable> links_;  // Of the sets of receivers.
   // A tree for each set of receivers, so that no sample goes to a light that passes its object by.
   // The first has all the emitters that are not linked, and those of the sets that need no tree.

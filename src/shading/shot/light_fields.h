@@ -11,6 +11,11 @@ inline Names names_of(EnvironmentLight::Mapping) {
   return kNames;
 }
 
+inline Names names_of(LightBlocker::Shape) {
+  static constexpr std::string_view kNames[] = {"box", "card", "window"};
+  return kNames;
+}
+
 // Light::source's alternatives, with AreaLight's in the place of the last.
 inline constexpr std::string_view kLightTypes[] = {"point",  "spot", "distant",   "environment",
                                                    "sphere", "disk", "rectangle", "mesh"};
@@ -25,6 +30,11 @@ void unless_usual(auto& field, std::string_view key, Value& value,
 void describe_focus(auto& beam, auto& field) {
   unless_usual(field, "focus", beam.focus, 0, {0, 1e6});
   unless_usual(field, "focus_tint", beam.focus_tint, {}, {0, 1e6});
+}
+
+void describe(Is<DoorSettings> auto& doors, auto& field) {
+  unless_usual(field, "barn_doors", doors.angles, DoorSettings{}.angles, {-90, 90});
+  unless_usual(field, "barn_softness", doors.softness, {}, {0, 180});
 }
 
 void describe(Is<PointLight> auto& light, auto& field) {
@@ -43,6 +53,7 @@ void describe(Is<SpotLight> auto& light, auto& field) {
   unless_usual(field, "shows_ball", light.shows_ball, false);
   unless_usual(field, "fades_by_angle", light.fades_by_angle, false);
   describe_focus(light, field);
+  describe(light.doors, field);
   const bool is_plain = light.ies.empty() && light.gobo.empty() && light.up == SpotLight{}.up;
   if (!kIsBeingRead && is_plain) return;
   field("ies", light.ies, {});
@@ -101,11 +112,25 @@ void describe(Is<AreaLight> auto& light, auto& field) {
   unless_usual(field, "ies_normalized", light.beam.ies_normalized, true);
   unless_usual(field, "ies_up", light.beam.ies_up, {0, 1, 0});
   unless_usual(field, "axis", light.beam.axis, {});
+  describe(light.beam.doors, field);
 }
 
 void describe(Is<LightKey> auto& key, auto& field) {
   field("position", key.position, {});
   unless_usual(field, "matrix", key.matrix, {});
+}
+
+void describe(Is<LightBlocker> auto& blocker, auto& field) {
+  field("shape", blocker.shape, {});
+  field("center", blocker.center, required());
+  field("size", blocker.size, {0});
+  unless_usual(field, "radius", blocker.radius, 0, {0});
+  unless_usual(field, "edge", blocker.edge, 0, {0});
+  unless_usual(field, "matrix", blocker.matrix, {});
+  unless_usual(field, "rotation", blocker.rotation, {}, {-360, 360});
+  unless_usual(field, "density", blocker.density, 1, kShare);
+  unless_usual(field, "tint", blocker.tint, {}, {0, 1e6});
+  unless_usual(field, "inverted", blocker.inverted, false);
 }
 
 // All but its "type".
@@ -123,6 +148,7 @@ void describe(Is<Light> auto& light, auto& field) {
   field("illuminates", light.illuminates, {});
   field("shadowed_by", light.shadowed_by, {});
   unless_usual(field, "motion", light.motion, {});
+  unless_usual(field, "blockers", light.blockers, {});
 }
 
 void describe(Is<GroupSetting> auto& group, auto& field) {

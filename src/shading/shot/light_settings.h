@@ -18,6 +18,16 @@ struct PointLight {
   Rgb intensity;  // Radiant intensity: irradiance at a distance of one.
 };
 
+// In degrees: the left, right, top and bottom barn doors, as seen from behind the light.
+struct DoorSettings {
+  using Angles = std::array<float, 4>;
+
+  Angles angles{90, 90, 90, 90};  // From the axis. It is dark beyond each,
+  Angles softness{};              // and fades over this much before it.
+
+  bool are_open() const { return angles == DoorSettings{}.angles && softness == Angles{}; }
+};
+
 struct SpotLight {
   Vec3d position;
   Vec3d direction{0, -1, 0};
@@ -34,6 +44,7 @@ struct SpotLight {
   bool fades_by_angle = false;  // As UsdLux's cone does, and not by the angle's cosine.
   float focus = 0;              // The cosine from the axis, to this power, blends white
   Rgb focus_tint;               // with this.
+  DoorSettings doors;
 
   bool has_shown_ball() const { return shows_ball && radius > 0; }
 };
@@ -96,9 +107,10 @@ struct AreaBeam {
   bool ies_normalized = true;
   Vec3d ies_up{0, 1, 0};
   Vec3d axis;  // Zero stands for where a disk or a rectangle faces, and for down on other shapes.
+  DoorSettings doors;
 
   bool is_even() const {
-    return cone_angle == 180 && cone_softness == 0 && focus == 0 && ies.empty();
+    return cone_angle == 180 && cone_softness == 0 && focus == 0 && ies.empty() && doors.are_open();
   }
 };
 
@@ -141,6 +153,27 @@ struct LightKey {
 };
 inline constexpr size_t kMaxLightKeys = 64;
 
+// It dims one light, and is otherwise not there.
+struct LightBlocker {
+  // A box dims what is in it. The others lie in their own x and y: a card dims the rays that go
+  // through it, and a window those that cross its plane beside it.
+  enum class Shape { kBox, kCard, kWindow };
+
+  Shape shape = Shape::kBox;
+  Vec3d center;
+  Vec3d size{1, 1, 1};
+  double radius = 0;  // It reaches this far beyond its size,
+  double edge = 0;    // and then fades over this much.
+  Matrix3d matrix;
+  Vec3d rotation;  // Degrees about x, y and z in turn, after the matrix.
+  float density = 1;
+  Rgb tint;  // What it leaves of the light.
+  bool inverted = false;
+
+  friend bool operator==(const LightBlocker&, const LightBlocker&) = default;
+};
+inline constexpr size_t kMaxLightBlockers = 64;
+
 struct Light {
   std::string name;
   std::variant<PointLight, SpotLight, DistantLight, EnvironmentLight, AreaLight> source;
@@ -158,6 +191,7 @@ struct Light {
   float diffuse = 1;             // Multiplies the light that diffuse lobes and fog scatter,
   float specular = 1;            // and this that of all other lobes. The camera sees neither.
   std::vector<LightKey> motion;  // At even steps of time. The last is as the shutter closes.
+  std::vector<LightBlocker> blockers;
 };
 
 // Its position or its centre, which for a mesh is the mean of its positions; or else zero.

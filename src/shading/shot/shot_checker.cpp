@@ -117,6 +117,13 @@ void check_relations(const LightKey& key, const Place& place) {
   if (!key.is_regular()) (place / "matrix").fail("must not mirror, or be singular or nearly so");
 }
 
+void check_relations(const LightBlocker& blocker, const Place& place) {
+  const auto& [x, y, z] = blocker.matrix;
+  const bool is_regular = min(min(length(x), length(y)), length(z)) > 1e-12 &&
+      std::abs(blocker.matrix.determinant()) > kLeastSine * length(x) * length(y) * length(z);
+  if (!is_regular) (place / "matrix").fail("must not be singular, or nearly so");
+}
+
 void check_group_name(std::string_view name, const Place& place) {
   if (!LightGroups::is_a_name(name))
     place.fail("must be at most {} letters, digits, '_' and '-'", LightGroups::kLongestName);
@@ -129,6 +136,8 @@ void check_relations(const EmitterSetting& emitter, const Place& place) {
 void check_relations(const Light& light, const Place& place) {
   if (light.motion.size() > kMaxLightKeys)
     (place / "motion").fail("there may be at most {}", kMaxLightKeys);
+  if (light.blockers.size() > kMaxLightBlockers)
+    (place / "blockers").fail("there may be at most {}", kMaxLightBlockers);
   check_group_name(light.group, place / "group");
   std::visit([&](const auto& source) { check_relations(source, place); }, light.source);
 }
@@ -248,7 +257,7 @@ class Checker {
                          Is<Value, CameraKey> || Is<Value, PixelFilter> || Is<Value, FogSettings> ||
                          Is<Value, Light> || Is<Value, EmitterSetting> || Is<Value, GroupSetting> ||
                          Is<Value, ObjectSetting> || Is<Value, MaterialOverride> ||
-                         Is<Value, LightKey>) {
+                         Is<Value, LightKey> || Is<Value, LightBlocker>) {
       check_record(value, place);
     }
   }

@@ -136,6 +136,7 @@ void read(const Json& json, const Place& place, CameraSettings& camera);
 void read(const Json& json, const Place& place, PixelFilter& filter);
 void read(const Json& json, const Place& place, FogSettings& fog);
 void read(const Json& json, const Place& place, LightKey& key);
+void read(const Json& json, const Place& place, LightBlocker& blocker);
 void read(const Json& json, const Place& place, Light& light);
 void read(const Json& json, const Place& place, GroupSetting& group);
 void read(const Json& json, const Place& place, EmitterSetting& emitter);
@@ -222,6 +223,10 @@ void read(const Json& json, const Place& place, MaterialOverride& material) {
 
 void read(const Json& json, const Place& place, GroupSetting& group) {
   read_record(json, place, group);
+}
+
+void read(const Json& json, const Place& place, LightBlocker& blocker) {
+  read_record(json, place, blocker);
 }
 
 void read(const Json& json, const Place& place, EmitterSetting& emitter) {

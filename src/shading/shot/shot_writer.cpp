@@ -83,6 +83,10 @@ class Writer {
     write_object([&] { shot_fields::describe(key, *this); });
   }
 
+  void write(const LightBlocker& blocker) {
+    write_object([&] { shot_fields::describe(blocker, *this); });
+  }
+
   void write(const LightKey& key) {
     write_object([&] { shot_fields::describe(key, *this); });
   }

@@ -19,6 +19,7 @@ std::string what_casts_see_of(Light light) {
   light.name = plain.name;
   light.source = plain.source;
   light.motion = plain.motion;
+  light.blockers = plain.blockers;
   light.group = plain.group;
   light.exposure = plain.exposure;
   light.temperature = plain.temperature;

@@ -136,6 +136,44 @@ class Lights(LiveTest):
             self.live.ask("solo", emitter="wall")
         self.assertEqual(browser.faults(), [])
 
+    def test_barn_doors_and_blockers_are_edited_and_the_files_own_keep_their_keys(self):
+        far = {"center": {"keys": {"1": [50, 0, 0], "9": [60, 0, 0]}}, "density": {"keys": {"1": 1, "9": 0.5}}}
+        key = {"type": "spot", "name": "key", "position": [0, 2, 4], "look_at": [0, 1, -1], "intensity": 60}
+        text = json.dumps(VIEW | {"bounces": 1, "lights": [key | {"blockers": [far]}]})
+        self.set_up(shot=text.replace('"density"', '/* It fades. */ "density"'), flags=("--spp", 1))
+        browser = self.enterContext(Browser(self.folder, "1280,1800"))
+        browser.driver.get(self.live.url)
+        browser.await_frame()
+
+        def is_lit():
+            """At the wall's left, middle and right."""
+            return (self.last_picture()[100, [160, 200, 240], 0] > 0).tolist()
+
+        self.assertEqual(is_lit(), [True, True, True])
+        for selector in (".item", "#doors summary", "#blockers summary", "#overlay"):
+            browser.find(selector).click()
+        browser.await_text("#pick", "wall")
+        browser.press("Add a card")
+        browser.await_text("#blockers summary", "(2)")
+        self.assertEqual(is_lit(), [True, False, True])
+        browser.press("Window", within=".blocker + .blocker")
+        browser.await_text(".blocker [aria-pressed=true]", "Window")
+        self.assertEqual(is_lit(), [False, True, False])
+        browser.press("Remove", within=".blocker + .blocker")
+        browser.await_text("#blockers summary", "(1)")
+        browser.find("[aria-label='Density of blocker 1']").send_keys(Keys.HOME)
+        drag = "arguments[0].value = 4; arguments[0].dispatchEvent(new Event('input'))"
+        browser.run(drag, browser.find("[aria-label='Left door']"))
+        browser.await_text("#doors output", "4°")
+        self.assertEqual(is_lit(), [False, True, True])
+
+        self.live.ask("save")
+        before, after = self.file.read_text().split("/* It fades. */")
+        far["density"]["keys"]["1"] = 0
+        self.assertEqual(json.loads(before + after)["lights"], [key | {"barn_doors": [4, 90, 90, 90], "blockers": [far]}])
+        self.assertEqual(browser.faults(), [])
+        browser.driver.save_screenshot("/work/scratch/lighter/page.png")
+
     def test_it_tells_of_a_file_that_has_gone_and_of_a_farm_that_is_down(self):
         self.set_up()
         self.live.ask("save", name="my dusk é-2.json")

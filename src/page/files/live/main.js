@@ -48,7 +48,9 @@ function describeStage() {
   if (!session.state) return null;
   const {shot: {resolution, camera}, region} = session.state;
   const isAiming = view.tool === 'aim' || view.tool === 'highlight';
-  const markers = allLights().flatMap((light) => {
+  const blockers = (view.light?.blockers ?? []).map(({shape, center}, index) =>
+    ({id: view.lightId, center, label: `${shape} ${index + 1}`}));
+  const markers = [...allLights(), ...blockers].flatMap((light) => {
     const isChosen = light.id === view.lightId;
     const at = (isChosen || isAiming) && placeOf(light) && project(camera, resolution, placeOf(light));
     const isInView = at && at.x >= 0 && at.y >= 0 && at.x <= resolution[0] && at.y <= resolution[1];

@@ -103,6 +103,10 @@ export const newGesture = () => crypto.randomUUID();
 // Whether the state has yet to show some change of that gesture.
 export const isPending = (gesture) => pending.some(({request}) => request.gesture === gesture);
 
+// The last value that a pending change gives to a key of the light, if any does.
+export const pendingValue = (light, key) =>
+  pending.map(({request}) => request.changes?.lights_by_id?.[light.id]?.[key]).findLast(Boolean);
+
 // The camera as it will be after the pending changes, so that each step of a move builds on the last.
 // A null asks for the file's value, which only `ferry live` knows.
 export function currentCamera() {
