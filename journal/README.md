@@ -169,6 +169,7 @@ the commits that it cites.
 | [material-definitions](material-definitions.md) | How do USD's surface shaders keep their definitions? | The translator does the arithmetic, and the material gains only what it could not say. | Under 1% more instructions in a render |
 | [printed-shots](printed-shots.md) | How does a printed shot follow an animated file? | It has a checksum of each value, and those that still match follow the scene. | - |
 | [baked-emitters](baked-emitters.md) | How does a shot change what was baked to glow? | A factor and a group for each object, applied wherever a glow is sampled or hit. | No stored format changes, and kept hits stay good |
+| [light-filters](light-filters.md) | How do barn doors and blockers stay unbiased? | They multiply radiance, for samples and hits alike, and change no density. | Within 0.5% of closed forms |
 | [lights-by-name](lights-by-name.md) | How does a shot change one light of an animated scene? | `lights` may be an object, by name. | |
 
 ## Clients and operations

@@ -17,7 +17,8 @@ namespace ferry {
 //
 //     {"camera": {"fov": 30}, "lights": {"2": {"exposure": 1}}, "groups": {"sun": {"gain": 0.5}}}
 //
-// A null takes a change back. Only `group` and `blockers` may have strings, so the page cannot name a file.
+// A null takes a change back. Only `group` and `blockers` may have strings, so the page cannot name
+// a file.
 class WorkingCopy {
  public:
   using Read = std::function<Shot(const std::string& text)>;

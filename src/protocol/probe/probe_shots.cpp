@@ -65,7 +65,8 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
   std::get<SpotLight>(shot.lights[0].source).doors = {{50, 30, 60, 40}, {20, 0, 30, 10}};
   using enum LightBlocker::Shape;
   const Matrix3d leaning = Transform::rotate(20, {1, 2, 0}).linear;
-  shot.lights.back().blockers = {{kBox, {1, 0, 1}, {2, 1, 3}, 0.5, 2, leaning, {}, 0.8f, kDim, true},
+  shot.lights.back().blockers = {
+      {kBox, {1, 0, 1}, {2, 1, 3}, 0.5, 2, leaning, {}, 0.8f, kDim, true},
       {kCard, {0, 2, 0}, {3, 3, 0}, 0, 1, {}, {80, 10, 5}},
       {kWindow, {0, 4, 0}, {9, 9, 0}, 1, 3, {}, {90, 0, 0}}};
   shot.emitters = {{"*", 1.2f}, {"em*", 3, Rgb{0.5f, 1, 0.7f}, "key"}};

@@ -31,7 +31,8 @@ float BarnDoors::opening(Vec3f outward) const {
 // The angle to a corner is at most the hypotenuse of those to its sides.
 double BarnDoors::reach() const {
   const auto [left, right, top, bottom] = angles_;
-  const double corner = std::sqrt(square(double{max(left, right)}) + square(double{max(top, bottom)}));
+  const double corner =
+      std::sqrt(square(double{max(left, right)}) + square(double{max(top, bottom)}));
   return min(corner, std::numbers::pi / 2);
 }
 

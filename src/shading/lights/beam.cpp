@@ -39,7 +39,8 @@ SpotLight as_spot(const AreaLight& light) {
           .ies_normalized = beam.ies_normalized,
           .fades_by_angle = true,
           .focus = beam.focus,
-          .focus_tint = beam.focus_tint, .doors = beam.doors};
+          .focus_tint = beam.focus_tint,
+          .doors = beam.doors};
 }
 
 Vec3d top_of_doors(const AreaLight& light) {
@@ -73,10 +74,12 @@ Beam::Beam(const SpotLight& light, const Gobo* gobo, const IesProfile* profile, 
       outer_(versine_of_degrees(light.outer_angle)),
       fades_by_angle_(light.fades_by_angle) {
   if (gobo == nullptr && profile == nullptr && light.focus == 0 && light.doors.are_open()) return;
-  auto doors = light.doors.are_open() ? nullptr : std::make_unique<const BarnDoors>(light.doors, light.direction, top_of_doors);
-  shape_ =
-      std::make_unique<const Shape>(Shape{to_float(Aim(light.direction, light.up).up), light.focus,
-                                          light.focus_tint, light.ies_normalized, gobo, profile, std::move(doors)});
+  auto doors = light.doors.are_open()
+                   ? nullptr
+                   : std::make_unique<const BarnDoors>(light.doors, light.direction, top_of_doors);
+  shape_ = std::make_unique<const Shape>(Shape{to_float(Aim(light.direction, light.up).up),
+                                               light.focus, light.focus_tint, light.ies_normalized,
+                                               gobo, profile, std::move(doors)});
 }
 
 Beam::Beam(const AreaLight& light, const IesProfile* profile)
@@ -128,7 +131,8 @@ Rgb Beam::normalized(Rgb color) const {
 }
 
 double Beam::reach() const {
-  const double cone = doors() != nullptr ? min(angle_of(outer_), doors()->reach()) : angle_of(outer_);
+  const double cone =
+      doors() != nullptr ? min(angle_of(outer_), doors()->reach()) : angle_of(outer_);
   return profile() != nullptr ? min(cone, profile()->reach()) : cone;
 }
 

@@ -53,7 +53,9 @@ class Beam {
   // The power of the cosine that bounds its focus in every channel.
   float sharpness() const { return shape_ && is_black(shape_->focus_tint) ? shape_->focus : 0; }
 
-  size_t resident_bytes() const { return (shape_ ? sizeof(Shape) : 0) + (doors() != nullptr ? sizeof(BarnDoors) : 0); }
+  size_t resident_bytes() const {
+    return (shape_ ? sizeof(Shape) : 0) + (doors() != nullptr ? sizeof(BarnDoors) : 0);
+  }
 
  private:
   // Most beams are a bare cone, and have none of this.

@@ -57,7 +57,7 @@ LightControls::LightControls(const Shot& shot, AreaLightVisibility areas,
       receivers_(shot.lights, &Light::illuminates),
       blockers_(shot.lights, &Light::shadowed_by),
       receiver_table_(std::move(receivers)),
- filters_(std::make_shared<const LightFilters>(shot.lights)) {
+      filters_(std::make_shared<const LightFilters>(shot.lights)) {
   for (const GroupSetting& group : shot.groups) factors_[group.name] = group.tint * group.gain;
 }
 
@@ -83,7 +83,8 @@ LightTraits LightControls::traits(const Light& light) const {
           area == nullptr || area->opaque,
           false,
           light.diffuse,
-          light.specular, filters_->of(light)};
+          light.specular,
+          filters_->of(light)};
 }
 
 Rgb LightControls::factor_of(std::string_view group) const {

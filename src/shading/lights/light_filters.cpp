@@ -22,7 +22,8 @@ Rgb LightFilters::transmittance(LightFilter filter, Vec3d point, Vec3f direction
   Rgb left = Rgb::gray(1);
   for (const Placed& blocker : filters_[filter - 1]) {
     const double cover = blocker.cover(point, to_double(direction), distance);
-    const float effect = to_float(blocker.stated.inverted ? 1 - cover : cover) * blocker.stated.density;
+    const float effect =
+        to_float(blocker.stated.inverted ? 1 - cover : cover) * blocker.stated.density;
     left = scaled_light(left, blocker.stated.tint * effect + Rgb::gray(1 - effect));
   }
   return left;

@@ -255,17 +255,21 @@ void Lights::build_trees(const RowFilter& keeps_row) {
   }
 }
 
-Rgb Lights::filtered(Rgb radiance, const LightTraits& traits, const Receiver& receiver, Vec3f direction, float distance) const {
+Rgb Lights::filtered(Rgb radiance, const LightTraits& traits, const Receiver& receiver,
+                     Vec3f direction, float distance) const {
   if (traits.filter == 0) return radiance;
   const Vec3d point = scene_origin_ + Ray{receiver.position, direction, receiver.excess}.start();
-  return filtered_light(radiance, filters_->transmittance(traits.filter, point, direction, distance));
+  return filtered_light(radiance,
+                        filters_->transmittance(traits.filter, point, direction, distance));
 }
 
-WideRgb Lights::filtered(Mask lanes, const LightSamples& light, const Receivers& receivers, auto traits_at) const {
+WideRgb Lights::filtered(Mask lanes, const LightSamples& light, const Receivers& receivers,
+                         auto traits_at) const {
   if (filters_->empty()) return light.radiance;
   PerLane<Rgb> left;
   for (const int lane : lanes) {
-    left[lane] = filtered(in_lane(light.radiance, lane), traits_at(lane), in_lane(receivers, lane), in_lane(light.direction, lane), light.distance[lane]);
+    left[lane] = filtered(in_lane(light.radiance, lane), traits_at(lane), in_lane(receivers, lane),
+                          in_lane(light.direction, lane), light.distance[lane]);
   }
   return gather([&](int lane) { return left[lane]; });
 }
@@ -302,7 +306,8 @@ LightSamples Lights::sample(Mask lanes, const Receivers& receivers, WideVec2 u_p
   };
   odds.draw(lanes, to_double(u_choice.x) + to_double(u_choice.y) * 0x1p-24, sample_infinite,
             sample_tree);
-  samples.radiance = filtered(samples.pdf > 0, samples, receivers, [&](int lane) { return origins[lane].traits; });
+  samples.radiance =
+      filtered(samples.pdf > 0, samples, receivers, [&](int lane) { return origins[lane].traits; });
   return samples;
 }
 
@@ -355,7 +360,8 @@ LightSamples Lights::sample(Mask lanes, const PerLane<ChosenLight>& chosen,
     samples = select(drawn, infinite_[i].sample(receivers, u_point), samples);
     for (const int lane : drawn) origins[lane].traits = infinite_[i].traits;
   }
-  samples.radiance = filtered(samples.pdf > 0, samples, receivers, [&](int lane) { return origins[lane].traits; });
+  samples.radiance =
+      filtered(samples.pdf > 0, samples, receivers, [&](int lane) { return origins[lane].traits; });
   if (!has_lobe_factors_) return samples;
   samples.radiance =
       samples.radiance * gather([&](int lane) { return origins[lane].traits.diffuse; });
@@ -369,7 +375,8 @@ Emissions Lights::emission(Mask lanes, const PerLane<ChosenLight>& chosen,
     const Mask drawn = lanes && gather(chosen, &ChosenLight::index) == i;
     if (!any(drawn)) continue;
     Emissions found = infinite_[i].emission(receivers, direction);
-    found.radiance = filtered(drawn, {direction, kInfinity, found.radiance}, receivers, [&](int) { return infinite_[i].traits; });
+    found.radiance = filtered(drawn, {direction, kInfinity, found.radiance}, receivers,
+                              [&](int) { return infinite_[i].traits; });
     all = {select(drawn, found.radiance * Floats(infinite_[i].traits.diffuse), all.radiance),
            select(drawn, found.pdf, all.pdf)};
   }
@@ -465,7 +472,8 @@ AreaLightSurface Lights::surface(const Receiver& from, Vec3f direction, const Ar
   }
   if (kind != RayKind::kCamera && !filters_->empty()) {
     const float as_sampled = areas_.shadow_distance({from.position, direction, from.excess}, hit);
-    surface.emission.radiance = filtered(surface.emission.radiance, traits_of(hit.emitter), from, direction, as_sampled);
+    surface.emission.radiance =
+        filtered(surface.emission.radiance, traits_of(hit.emitter), from, direction, as_sampled);
   }
   surface.emission.pdf = pdf_with_choice(surface.emission.pdf, hit.emitter, from);
   return surface;
@@ -514,7 +522,9 @@ void Lights::look_at_sky(
     if (traits.receivers != 0)
       found.radiance = select(is_linked(from, traits.receivers), found.radiance, WideRgb{});
     if (traits.filter != 0) {
-      found.radiance = select(from_camera, found.radiance, filtered(!from_camera, {direction, kInfinity, found.radiance}, from, [&](int) { return traits; }));
+      found.radiance = select(from_camera, found.radiance,
+                              filtered(!from_camera, {direction, kInfinity, found.radiance}, from,
+                                       [&](int) { return traits; }));
     }
     see(found, traits);
   }

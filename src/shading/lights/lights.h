@@ -177,8 +177,10 @@ class Lights {
   LightSamples sample_rows(Mask lanes, Words rows, const Receivers& receivers, WideVec2 u,
                            PerLane<LightOrigin>& origins) const;
   // What a light's blockers leave of its radiance. The second takes each lane's `traits_at(lane)`.
-  Rgb filtered(Rgb radiance, const LightTraits& traits, const Receiver& receiver, Vec3f direction, float distance) const;
-  WideRgb filtered(Mask lanes, const LightSamples& light, const Receivers& receivers, auto traits_at) const;
+  Rgb filtered(Rgb radiance, const LightTraits& traits, const Receiver& receiver, Vec3f direction,
+               float distance) const;
+  WideRgb filtered(Mask lanes, const LightSamples& light, const Receivers& receivers,
+                   auto traits_at) const;
   float pdf_with_choice(float pdf, uint32_t emitter, const Receiver& receiver) const;
 
   LightFiles files_;

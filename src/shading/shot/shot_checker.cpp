@@ -119,7 +119,8 @@ void check_relations(const LightKey& key, const Place& place) {
 
 void check_relations(const LightBlocker& blocker, const Place& place) {
   const auto& [x, y, z] = blocker.matrix;
-  const bool is_regular = min(min(length(x), length(y)), length(z)) > 1e-12 &&
+  const bool is_regular =
+      min(min(length(x), length(y)), length(z)) > 1e-12 &&
       std::abs(blocker.matrix.determinant()) > kLeastSine * length(x) * length(y) * length(z);
   if (!is_regular) (place / "matrix").fail("must not be singular, or nearly so");
 }

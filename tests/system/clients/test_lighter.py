@@ -172,7 +172,6 @@ class Lights(LiveTest):
         far["density"]["keys"]["1"] = 0
         self.assertEqual(json.loads(before + after)["lights"], [key | {"barn_doors": [4, 90, 90, 90], "blockers": [far]}])
         self.assertEqual(browser.faults(), [])
-        browser.driver.save_screenshot("/work/scratch/lighter/page.png")
 
     def test_it_tells_of_a_file_that_has_gone_and_of_a_farm_that_is_down(self):
         self.set_up()

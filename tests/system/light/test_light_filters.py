@@ -1,7 +1,5 @@
 """Barn doors and blockers, against closed forms and against black cards that are really there."""
 
-import math
-
 import numpy
 
 from farm import SharedFarmTest

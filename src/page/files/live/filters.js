@@ -9,7 +9,7 @@ import {add, length, normalize, rounded, scale, subtract} from './vectors.js';
 const DOORS = ['Left', 'Right', 'Top', 'Bottom'];
 const WITH_DOORS = ['spot', 'sphere', 'disk', 'rectangle', 'mesh'];
 const SHAPES = {box: 'Box', card: 'Card', window: 'Window'};
-const SIZE_OVER_DISTANCE = 0.2;
+const SIZE_OVER_DISTANCE = 0.15;
 
 const short = (x) => Number(x.toPrecision(3));
 const degrees = (radians) => Math.round(radians * 180 / Math.PI);
@@ -84,7 +84,7 @@ export function blockerControls(light, subject, pick) {
   };
 
   const adding = (shape) => button(`Add a ${shape}`, () => {
-    const side = usualSize(target);
+    const side = short(usualSize(target) / (shape === 'box' ? 1 : 2));
     const blocker = {shape, ...placedOver(target, shape, light, camera), size: [side, side, side], edge: short(side / 4)};
     return subject({blockers: [...stated(), blocker]});
   });

@@ -2,7 +2,7 @@
 
 import os
 
-from pxr import Usd, UsdLux, UsdShade
+from pxr import Usd, UsdShade
 
 from shot.light_inputs import LightInputs
 
@@ -19,19 +19,15 @@ FOREIGN_CONTROLS = {
     "ri:light:colorMapSaturation": 1,
     "ri:light:intensityNearDist": 0,
 }
-# Houdini's barn doors.
-BARN_DOORS = ("barndoorleft", "barndoorright", "barndoortop", "barndoorbottom")
 
 
 def refuse_what_is_lacking(get: LightInputs, casts_shadows: bool) -> None:
     """Of a light that shines."""
     context, prim = get.context, get.prim
-    shaders = _arnolds_shaders(get)
+    shaders = arnolds_shaders(get)
     filters = [node for name, node in shaders if name.startswith("filters")]
     if any(node not in filters and not _is_its_own_image(get, node) for _, node in shaders):
         context.unsupported(prim, "renderer-nodes", "a light's UsdLux inputs are used, and not its shaders for Arnold")
-    if _has_filters(get) or not all(_is_idle_decay(get, node) for node in filters) or any(map(get, BARN_DOORS)):
-        context.unsupported(prim, "light-filters", "a light's filters are ignored")
     is_tinted = any(get("shadow:color", ())) or any(get("primvars:arnold:shadow_color", ()))
     if casts_shadows and (is_tinted or get("primvars:arnold:shadow_density", 1) != 1):
         context.unsupported(prim, "lights", "a light's shadows are black, whatever colour it gives them")
@@ -42,15 +38,7 @@ def refuse_what_is_lacking(get: LightInputs, casts_shadows: bool) -> None:
             context.unsupported(prim, "lights", f"a light's {name} is ignored")
 
 
-def _has_filters(get: LightInputs) -> bool:
-    """One that is inactive or hidden does nothing. One that is not found may be in a payload."""
-    relationships = (UsdLux.LightAPI(get.prim).GetFiltersRel(), get.prim.GetRelationship("filters"))
-    targets = (target for relationship in relationships if relationship for target in relationship.GetTargets())
-    filters = map(get.prim.GetStage().GetPrimAtPath, targets)
-    return any(not one or (one.IsActive() and get.context.get(one, "visibility") != "invisible") for one in filters)
-
-
-def _arnolds_shaders(get: LightInputs) -> list[tuple[str, Usd.Prim]]:
+def arnolds_shaders(get: LightInputs) -> list[tuple[str, Usd.Prim]]:
     """Each with the name of the light's parameter that it gives."""
     path = get("primvars:arnold:shaders")
     if not isinstance(path, str) or not (graph := get.prim.GetStage().GetPrimAtPath(path)):
@@ -61,12 +49,6 @@ def _arnolds_shaders(get: LightInputs) -> list[tuple[str, Usd.Prim]]:
         for connection in output.GetAttr().GetConnections()
         if (node := graph.GetStage().GetPrimAtPath(connection.GetPrimPath()))
     ]
-
-
-def _is_idle_decay(get: LightInputs, node: Usd.Prim) -> bool:
-    """Maya gives every light a decay, which does nothing until one of its ranges is turned on."""
-    is_on = any(get.context.get(node, f"inputs:use_{end}_atten") for end in ("near", "far"))
-    return get.context.get(node, "info:id") == "arnold:light_decay" and not is_on
 
 
 def _is_its_own_image(get: LightInputs, node: Usd.Prim) -> bool:

@@ -12,6 +12,7 @@ from composition.assets import locate_image
 from composition.blender import blender_export_of, meters_per_unit_as_placed
 from composition.prim_types import type_of
 from shading.images import light_image
+from shot.light_filters import NO_FILTERS, Filters, read_filters
 from shot.light_inputs import LightInputs
 from shot.light_motion import motion_keys, steadied
 from shot.light_refusals import refuse_what_is_lacking
@@ -59,11 +60,13 @@ class Light:
     # Of a mesh light: the number of its triangles' shape, and its axes in the space that those are in.
     shape: int | None = None
     own_axes: numpy.ndarray | None = None
+    filters: Filters = dataclasses.field(default_factory=lambda: NO_FILTERS)
 
     @property
     def signature(self):
         """What an instance can change, by a connection or a colour space."""
-        return self.luminance, self.normalize, self.sizes, self.beam, self.keys | {"name": ""}, self.file and self.file["name"]
+        keys = self.keys | {"name": ""} | ({} if self.filters is NO_FILTERS else dataclasses.asdict(self.filters))
+        return self.luminance, self.normalize, self.sizes, self.beam, keys, self.file and self.file["name"]
 
     def for_instance(self, first, instance):
         links = {key: link.for_instance(first, instance) for key, link in self.links.items()}
@@ -117,6 +120,8 @@ def read_any_light(get: LightInputs, kind: str, is_seen_by_default: bool) -> Lig
     if light.luminance.any():
         refuse_what_is_lacking(get, visibility.casts_shadows)
         _read_beam(get, light)
+        light.filters = read_filters(get, kind)
+        light.luminance = light.luminance * light.filters.factor
     return light
 
 
@@ -198,6 +203,7 @@ def place_lights(context, lights, objects):
             room += len(course) + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
             require_room_for_lights(context, room)
             keys = require_finite(keys) | light.keys | motion_keys(keys, course)
+            keys |= light.filters.keys_for(keys, course)
             for key, link in light.links.items():
                 if (patterns := lists[key].patterns_for(link)) is not None:
                     keys[key] = patterns

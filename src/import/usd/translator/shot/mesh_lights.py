@@ -44,7 +44,7 @@ def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) 
         return unlit, None
 
     controls = {key: value for key, value in light.keys.items() if key not in ("name", "temperature")}
-    is_plain = controls == OF_A_GLOW and not light.links and not light.beam and mode != "independent"
+    is_plain = controls == OF_A_GLOW and not (light.links or light.beam or light.filters.blockers) and mode != "independent"
     area = _area_of(context, gprim, scope) if light.normalize else 1
     is_area_exact = not light.normalize or _has_exact_area(context, gprim, scope, surface)
     if not (is_plain and is_area_exact):

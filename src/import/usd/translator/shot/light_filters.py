@@ -1,0 +1,141 @@
+"""A light's filters, as its barn doors, its blockers and a factor on its luminance."""
+
+import dataclasses
+import math
+from typing import Any
+
+import numpy
+from pxr import Gf, Usd, UsdGeom, UsdLux
+
+from composition.prim_types import type_of
+from composition.traversal import compose, inverse_of, normalized
+from context import Context
+from shot.filter_nodes import READERS, Blocker, Doors, NodeInputs
+from shot.light_inputs import Array, LightInputs
+from shot.light_refusals import arnolds_shaders
+from stream import require_finite
+
+SIDES = ("left", "right", "top", "bottom")
+MOST_BLOCKERS = 64
+
+
+@dataclasses.dataclass
+class Filters:
+    factor: Array | float = 1
+    doors: dict[str, list[float]] = dataclasses.field(default_factory=dict)  # As the shot has them.
+    blockers: list[Blocker] = dataclasses.field(default_factory=list)
+    are_carried: bool = False  # The blockers are in the light's own space, and not in the world.
+
+    def keys_for(self, placed: dict[str, Any], course: Array) -> dict[str, Any]:
+        """Those to add to the shot's light, which has been placed by the first of those transforms."""
+        keys: dict[str, Any] = dict(self.doors)
+        if self.doors and _volume_of(course[0]) < 0:
+            keys = {key: [right, left, top, bottom] for key, (left, right, top, bottom) in keys.items()}
+        if self.doors and placed["type"] not in ("spot", "rectangle"):
+            keys["ies_up"] = placed.get("ies_up", course[0][1, :3].tolist())
+        for blocker in self.blockers:
+            where = compose(blocker.transform, course[len(course) // 2]) if self.are_carried else blocker.transform
+            if _volume_of(where) != 0:
+                placing = {"center": where[3, :3], "matrix": where[:3, :3].T}
+                keys.setdefault("blockers", []).append(require_finite(blocker.keys | placing))
+        return keys
+
+
+NO_FILTERS = Filters()
+
+
+def read_filters(get: LightInputs, kind: str) -> Filters:
+    """Of a light that shines. It refuses whatever it cannot give."""
+    context, light = get.context, get.prim
+    filters = Filters()
+    own = Doors([get(f"barndoor{side}", 0) for side in SIDES], [get(f"barndoor{side}edge", 0) for side in SIDES])
+    doors = [own]
+    for name, node in _filters_of(get):
+        if name not in READERS:
+            context.unsupported(light, "light-filters", f"a light's {name} is ignored")
+            continue
+        inputs = NodeInputs(context, node, name)
+        effect = READERS[name](inputs)
+        inputs.refuse_the_rest()
+        if isinstance(effect, Doors):
+            doors.append(effect)
+        elif isinstance(effect, Blocker):
+            if not name.startswith("arnold:"):
+                effect.transform = compose(effect.transform, _world_transform(context, node))
+            filters.blockers.append(effect)
+        else:
+            filters.factor = filters.factor * effect
+    _add_doors(get, kind, [one for one in doors if any(one.solid) or any(one.soft)], filters)
+    if len(filters.blockers) > MOST_BLOCKERS:
+        context.unsupported(light, "light-filters", f"a light's blockers after the first {MOST_BLOCKERS} are ignored")
+        del filters.blockers[MOST_BLOCKERS:]
+    if filters.blockers and _is_instanced(light):
+        _carry_blockers(get, kind, filters)
+    return filters if filters.doors or filters.blockers or numpy.any(filters.factor != 1) else NO_FILTERS
+
+
+def _filters_of(get: LightInputs) -> list[tuple[str, Usd.Prim]]:
+    """Each with the name of its shader. One that is inactive or hidden does nothing."""
+    context = get.context
+    found = [(context.get(node, "info:id", "filter"), node) for use, node in arnolds_shaders(get) if use.startswith("filters")]
+    relationships = (UsdLux.LightAPI(get.prim).GetFiltersRel(), get.prim.GetRelationship("filters"))
+    for target in dict.fromkeys(target for one in relationships if one for target in one.GetForwardedTargets()):
+        if not (node := context.stage.find(target, get.prim.GetPath())):
+            context.unsupported(get.prim, "light-filters", "a light's filter that does not exist is ignored")
+        elif node.IsActive() and all(context.get(one, "visibility") != "invisible" for one in _lineage(node)):
+            ids = (context.get(node, f"{renderer}lightFilter:shaderId") for renderer in ("ri:", "", "kma:", "arnold:"))
+            found.append((next(filter(None, ids), type_of(node) or "filter"), node))
+    return found
+
+
+def _lineage(prim: Usd.Prim) -> list[Usd.Prim]:
+    return [] if prim.IsPseudoRoot() else [prim, *_lineage(prim.GetParent())]
+
+
+def _is_instanced(light: Usd.Prim) -> bool:
+    return any(one.IsInstanceProxy() or one.IsInPrototype() or one.IsA(UsdGeom.PointInstancer) for one in _lineage(light))
+
+
+def _volume_of(transform: Array) -> float:
+    return float(Gf.Matrix4d(numpy.ascontiguousarray(transform)).GetDeterminant3())
+
+
+def _world_transform(context: Context, prim: Usd.Prim) -> Array:
+    """USD itself would skip the prim's own transform, since it does not know RenderMan's types."""
+    transform = numpy.identity(4)
+    for one in _lineage(prim):
+        xformable = UsdGeom.Xformable(one)
+        if xformable or one == prim:
+            context.stage.is_animated |= xformable.TransformMightBeTimeVarying()
+            transform = compose(transform, normalized(xformable.GetLocalTransformation(context.time)))
+            if xformable.GetResetXformStack():
+                break
+    return transform
+
+
+def _carry_blockers(get: LightInputs, kind: str, filters: Filters) -> None:
+    to_world = _world_transform(get.context, get.prim)
+    if kind == "Mesh" or _volume_of(to_world) == 0:
+        get.context.unsupported(get.prim, "light-filters", "the blockers of a mesh light or a flattened light in an instance are ignored")
+        filters.blockers = []
+    for blocker in filters.blockers:
+        blocker.transform = compose(blocker.transform, inverse_of(to_world))
+    filters.are_carried = True
+
+
+def _add_doors(get: LightInputs, kind: str, doors: list[Doors], filters: Filters) -> None:
+    if not doors:
+        return
+    cone = get("shaping:cone:angle", 180)
+    if kind in ("Mesh", "DomeLight", "DistantLight") or not 0 < cone < 90:
+        get.context.unsupported(get.prim, "light-filters", "barn doors are ignored, but on a lamp whose cone is under 90 degrees")
+        return
+    if len(doors) > 1:
+        get.context.unsupported(get.prim, "light-filters", "a light's second set of barn doors is ignored")
+
+    def angle_at(share: float) -> float:
+        return round(math.degrees(math.atan((1 - 2 * share) * math.tan(math.radians(cone)))), 6)
+
+    sides = list(zip(doors[0].solid, doors[0].soft))
+    softness = [angle_at(solid) - angle_at(solid + max(soft, 0)) for solid, soft in sides]
+    filters.doors = require_finite({"barn_doors": [angle_at(solid) for solid, _ in sides], "barn_softness": softness})
