@@ -21,11 +21,11 @@ struct LightTraits {
   LightGroup group = 0;
   LinkSet receivers = 0;
   LinkSet blockers = 0;
-  bool visible_to_camera = true;
-  bool visible_in_reflections = true;
-  bool casts_shadows = true;
-  bool opaque = true;
-  bool is_only_mirrored = false;  // It is the ball of a lamp, and that lamp is sampled for it.
+  bool visible_to_camera : 1 = true;
+  bool visible_in_reflections : 1 = true;
+  bool casts_shadows : 1 = true;
+  bool opaque : 1 = true;
+  bool is_only_mirrored : 1 = false;  // It is the ball of a lamp, and that lamp is sampled for it.
   float diffuse = 1;
   float specular = 1;
   LightFilter filter = 0;
