@@ -82,6 +82,7 @@ LightTraits LightControls::traits(const Light& light) const {
           light.casts_shadows,
           area == nullptr || area->opaque,
           false,
+          true,
           light.diffuse,
           light.specular,
           filters_->of(light)};

@@ -26,6 +26,7 @@ struct LightTraits {
   bool casts_shadows : 1 = true;
   bool opaque : 1 = true;
   bool is_only_mirrored : 1 = false;  // It is the ball of a lamp, and that lamp is sampled for it.
+  bool is_of_the_shot : 1 = false;    // If not, it is a surface or a volume that glows.
   float diffuse = 1;
   float specular = 1;
   LightFilter filter = 0;
