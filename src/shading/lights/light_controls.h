@@ -3,6 +3,7 @@
 #include <map>
 #include <memory>
 
+#include "shading/lights/light_filters.h"
 #include "shading/lights/light_groups.h"
 #include "shading/lights/link_sets.h"
 
@@ -20,14 +21,15 @@ struct LightTraits {
   LightGroup group = 0;
   LinkSet receivers = 0;
   LinkSet blockers = 0;
-  bool visible_to_camera = true;
-  bool visible_in_reflections = true;
-  bool casts_shadows = true;
-  bool opaque = true;
-  bool is_only_mirrored = false;  // It is the ball of a lamp, and that lamp is sampled for it.
+  bool visible_to_camera : 1 = true;
+  bool visible_in_reflections : 1 = true;
+  bool casts_shadows : 1 = true;
+  bool opaque : 1 = true;
+  bool is_only_mirrored : 1 = false;  // It is the ball of a lamp, and that lamp is sampled for it.
+  bool is_of_the_shot : 1 = false;    // If not, it is a surface or a volume that glows.
   float diffuse = 1;
   float specular = 1;
-  bool is_of_the_shot = false;  // If not, it is a surface or a volume of the scene that glows.
+  LightFilter filter = 0;
 
   // A spread ray takes the factor that all lobes have, and the surplus for its specular share.
   // Light sampling adds what that leaves.
@@ -95,6 +97,7 @@ class LightControls {
   LightTraits traits(const Light& light) const;
   bool hides_area_lights() const { return areas_.is_hidden; }
   const std::shared_ptr<const LinkTable>& receiver_table() const { return receiver_table_; }
+  const std::shared_ptr<const LightFilters>& filters() const { return filters_; }
   const LightGroups& groups() const { return groups_; }
   // Its gain times its tint.
   Rgb factor_of(std::string_view group) const;
@@ -109,6 +112,7 @@ class LightControls {
   LinkSets receivers_;
   LinkSets blockers_;
   std::shared_ptr<const LinkTable> receiver_table_;
+  std::shared_ptr<const LightFilters> filters_;
   std::map<std::string, Rgb, std::less<>> factors_;  // By the name of the group.
 };
 
