@@ -49,11 +49,11 @@ void PartialTextures::fetch(std::span<const PageName> pages, TransferDone done) 
   const Runtime::Task count_one =
       countdown(pages.size(), [failure, done = std::move(done)] { done(*failure); });
   for (const PageName& page : pages) {
-    std::vector<TransferDone>& waiters = wanted_[block_of(page)];
-    waiters.emplace_back([failure, count_one](const std::string& error) {
-      if (!error.empty()) *failure = error;
-      count_one();
-    });
+    std::vector<Waiter>& waiters = wanted_[block_of(page)];
+    waiters.push_back({page, [failure, count_one](const std::string& error) {
+                         if (!error.empty()) *failure = error;
+                         count_one();
+                       }});
     if (waiters.size() > 1) continue;
     if (const auto known = sources_.find(page.texture); known != sources_.end()) {
       waiting_.emplace_back(page, known->second);
@@ -122,7 +122,10 @@ void PartialTextures::ask(const PageName& page, Sources sources, uint32_t damage
   range.set_bytes(kBlockBytes + kMaxPageBytes);
   range.set_may_pass_the_end(true);
   const auto hear = [=, this](pb::Response response) {
-    if (is_intact_in(bytes_of(response.data()), page)) {
+    const auto is_served = [&](const Waiter& waiter) {
+      return is_intact_in(bytes_of(response.data()), waiter.page);
+    };
+    if (std::ranges::all_of(wanted_.at(block_of(page)), is_served)) {
       const auto keep = [this, page, data = std::move(*response.mutable_data())] {
         blocks_.put(block_of(page), bytes_of(data));
       };
@@ -142,7 +145,7 @@ void PartialTextures::finish(const PageName& page, const std::string& error) {
   if (!error.empty()) sources_.erase(page.texture);
   --under_way_;
   const auto block = wanted_.extract(block_of(page));
-  for (const TransferDone& waiter : block.mapped()) waiter(error);
+  for (const Waiter& waiter : block.mapped()) waiter.done(error);
   start_waiting();
 }
 

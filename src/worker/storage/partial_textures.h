@@ -29,6 +29,10 @@ class PartialTextures {
 
  private:
   using Sources = BlobFetcher::Sources;
+  struct Waiter {
+    PageName page;
+    TransferDone done;
+  };
 
   void locate();
   void watch_the_room();
@@ -41,7 +45,7 @@ class PartialTextures {
   const StoreLink& store_;
   BlockCache blocks_;
   std::map<BlobId, Sources> sources_;  // Of some textures that have been read lately.
-  std::map<BlockCache::Name, std::vector<TransferDone>> wanted_;
+  std::map<BlockCache::Name, std::vector<Waiter>> wanted_;
   // For each wanted block, the page that it was first wanted for.
   std::vector<PageName> unlocated_;
   std::deque<std::pair<PageName, Sources>> waiting_;
