@@ -8,7 +8,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Long paths are taken for lost, and then slow the recovery from a real loss](long-paths-are-taken-for-lost.md)
-- [An artist who floods a simulated farm can get too far ahead of another](flood-gets-too-far-ahead.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [A simulated frame on workers of 2 MB or less can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [Some nests of native instances are still read very slowly](particular-nests-read-slowly.md)
@@ -381,6 +380,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A node that a test restarted could find its port in use](flaky-restarts.md)
 - [The test of a replaced sky failed now and then](flaky-sky-test.md)
 - [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
+- [A job that came first in line had no room at a small keeper](flood-gets-too-far-ahead.md)
+- [A damaged page in the store could stop a job for good](damaged-page-beside-a-sound-one.md)
 - [After a worker had frozen a few times, every later loss stopped the frame for half a minute](frozen-worker-teaches-patience.md)
 - [A scene on two full disks was said to have one copy](full-disks-are-called-one-copy.md)
 - [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md): `limits/full-etcd-disk-never-returns`

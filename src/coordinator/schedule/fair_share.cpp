@@ -19,8 +19,6 @@ constexpr double kClearlyMore = 1.5;
 constexpr double kLeastPreviewWork = FairShare::kHorizon / 3;
 // An artist whose longer jobs have used up the horizon may borrow this much more for brief ones.
 constexpr double kCreditForBriefJobs = FairShare::kHorizon / 2;
-// A longer queue nearly always has a job that is about to end, and so would borrow all the time.
-constexpr size_t kLongestQueueWithCredit = 4 * FairShare::kJobsInHand;
 
 bool is_brief(const Claim& claim) { return claim.work_left < FairShare::kBriefWork; }
 
@@ -100,7 +98,7 @@ std::vector<Place> FairShare::line_up(std::span<const Claim> claims) {
     }
     put_in_order(std::span(queue).first(min(queue.size(), kJobsInHand)), work_to_goal);
     double mark = lead - (artist == first_artist_ ? kSlice : 0);
-    if (is_brief(*queue.front()) && queue.size() <= kLongestQueueWithCredit) {
+    if (is_brief(*queue.front())) {
       marks.emplace_back(mark - kCreditForBriefJobs, queue.front());
       queue.erase(queue.begin());
     }

@@ -227,7 +227,9 @@ bool TileScheduler::has_room_for(JobId job) const {
                             2 * bytes.all >= context_.budget.units / 4;
   if (is_half_full && must_leave_room_for_the_first(job)) return false;
   const size_t jobs = context_.cluster.lineup.size();
-  return units_.size() < 2 ||
+  // Other jobs may have filled the room before this one came first, and their units now end slowly.
+  const bool is_first = jobs > 0 && context_.cluster.lineup.front() == job_number(job);
+  return units_.size() < (is_first && count.own < 2 ? 4 : 2) ||
          (room_in_pool(kUnitsPerThread * context_.options.threads, count, jobs) > 0 &&
           room_in_pool(context_.budget.units / 4, bytes, jobs) > 0);
 }

@@ -90,6 +90,17 @@ TEST_F(TileSchedulerTest, LaterJobsCannotTakeAllTheRoomForUnitsFromTheFirst) {
   EXPECT_TRUE(small.scheduler.take(kJob));
 }
 
+TEST_F(TileSchedulerTest, AJobThatComesFirstHasRoomForAUnitAtOnce) {
+  constexpr JobId kNext = 2 * kJob;
+  WorkerParts small(world_, 1, 8 * kMegabyte);
+  small.trace(row_of_tiles(4, 1), {0, 1, 2, 3});
+  small.trace(row_of_tiles(4, 1), {0, 1, 2, 3}, {}, kNext);
+  while (small.scheduler.take(kJob)) continue;
+  ASSERT_FALSE(small.scheduler.take(kNext));
+  std::ranges::reverse(small.context.cluster.lineup);
+  EXPECT_TRUE(small.scheduler.take(kNext));
+}
+
 TEST_F(TileSchedulerTest, ThievesTakeFromTheFarEndOfThePatch) {
   keeper_.trace(row_of_tiles(4, 1), {0, 1, 2, 3});
   EXPECT_EQ(steal(1).value().tile, 3);
