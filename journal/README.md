@@ -196,6 +196,7 @@ the commits that it cites.
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
 | [simulator](simulator.md) † | How are rare combinations of faults found? | The real roles run on a seeded clock, network and disk. | 10,000 seeds are 198 simulated hours |
+| [a-department](a-department.md) | Can forty artists share one farm? | Their frames are simulated at the production shots' measured costs. | - |
 | [load-simulator](load-simulator.md) | How is a policy tried at 400 workers without them? | The real roles run with a model in place of the tracer. | 26.1 s simulated for a frame that took 29.6 |
 | [history-checker](history-checker.md) | Do real farms keep the promises? | Clients' histories are recorded under faults, and checked against each promise. | Four runs of 21 faults on real machines broke no rule |
 | [spin-models](spin-models.md) | Is every order of events safe? | Small Spin models are searched exhaustively. | 3.0 M states in the largest |

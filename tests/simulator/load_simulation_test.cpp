@@ -42,6 +42,20 @@ TEST(LoadSimulation, SeveralNewJobsHaveTheirPreviewsBeforeAnyRunsOn) {
   for (const FrameReport& frame : std::span(frames).last(4)) EXPECT_LT(frame.preview_seconds, 1.7);
 }
 
+// A frame has as many paths for each thread as on the studio's farm.
+TEST(LoadSimulation, ADepartmentsWorkingFramesOvertakeItsFinalsThoughAMachineIsLost) {
+  LoadScenario load{
+      .workers = 12, .workers_per_machine = 1, .threads = 4, .width = 640, .height = 384};
+  load.department = {.artists = 40, .seconds = 150};
+  load.fault = kLoseHottestMachine;
+  const std::vector<FrameReport> frames = simulate_load(load);
+  ASSERT_GT(frames.size(), 10);
+  for (const FrameReport& frame : frames) {
+    EXPECT_GT(frame.seconds, 1);
+    EXPECT_LT(frame.seconds, 30);
+  }
+}
+
 TEST(LoadSimulation, RaysOnBrokenLinksAreNotLeftToTimeOut) {
   LoadScenario load = small_farm();
   load.samples = 16;

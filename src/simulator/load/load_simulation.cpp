@@ -67,6 +67,10 @@ class LoadSimulation {
     pass(8s);
     push_scene();
     farm_.network.modelled_size = subject_.modelled_size;
+    if (load_.department.artists > 0) {
+      run_department();
+      return reports_;
+    }
     for (const std::string& round : load_.rounds) {
       pass(kPauseBetweenRounds);
       run_round(round, &round == &load_.rounds.back() ? load_.fault : LoadScenario::Fault::kNone);
@@ -195,6 +199,41 @@ class LoadSimulation {
       const Shot shot = shot_of(view, drafts.width, drafts.height, drafts.samples, next_seed_++);
       await(submit(shot, "drafter"), start, reports_.emplace_back(FrameReport{"draft"}));
     }
+  }
+
+  // Every frame has a new seed, so none gains from kept hits.
+  void run_department() {
+    const Department& department = load_.department;
+    const std::vector<Department::Request> requests = department.requests(load_.seed);
+    const Time start = timeline_.now();
+    timeline_.after(1ms * static_cast<int64_t>(1000 * load_.fault_at * department.seconds),
+                    [this] { strike(load_.fault); });
+    std::vector<uint32_t> finals;
+    const auto keep_finals_going = [&] {
+      std::erase_if(finals, std::bind_front(&LoadSimulation::has_ended, this));
+      while (finals.size() < department.finals) {
+        const Department::Request& like = timeline_.one_of(requests);
+        finals.push_back(
+            submit(shot_of(like.view, load_.width, load_.height, load_.samples, next_seed_++),
+                   like.artist));
+      }
+    };
+    std::vector<uint32_t> jobs;
+    for (const Department::Request& request : requests) {
+      for (keep_finals_going(); timeline_.now() < start + request.due; keep_finals_going())
+        pass(std::min<Duration>(1s, start + request.due - timeline_.now()));
+      const Shot shot = shot_of(request.view, load_.width / 2, load_.height / 2,
+                                divide_up(load_.samples, 4U), next_seed_++);
+      jobs.push_back(submit(shot, request.artist));
+      reports_.push_back({request.view});
+    }
+    for (size_t i = 0; i < jobs.size(); ++i) await(jobs[i], timeline_.now(), reports_[i]);
+  }
+
+  bool has_ended(uint32_t job) {
+    pb::ApiRequest request;
+    request.mutable_job()->set_job(job);
+    return ask(request).job().ended_at() > 0;
   }
 
   void run_round(const std::string& round, LoadScenario::Fault fault) {

@@ -6,6 +6,7 @@
 #include "base/units.h"
 #include "protocol/control.pb.h"
 #include "protocol/explanation.pb.h"
+#include "simulator/load/department.h"
 #include "simulator/load/packet_network.h"
 
 namespace ferry::simulator {
@@ -54,6 +55,10 @@ struct LoadScenario {
     std::string beside;
   };
   Drafts drafts;
+
+  // If it has artists, it takes the place of the rounds, and `fault_at` is a share of its time.
+  // Only its working frames are reported. Those have a sixteenth of a final's paths.
+  Department department;
 };
 
 struct FrameReport {

@@ -46,6 +46,10 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--draft-height", load.drafts.height);
   app.add_option("--draft-spp", load.drafts.samples);
   app.add_option("--beside", load.drafts.beside, "A round that runs beside the drafts");
+  Department& department = load.department;
+  app.add_option("--artists", department.artists, "Run a department, in place of the rounds");
+  app.add_option("--seconds", department.seconds, "For how long they ask for working frames");
+  app.add_option("--finals", department.finals, "How many are always under way beside those");
 }
 
 void print(const std::vector<FrameReport>& reports, bool with_counters) {
@@ -57,6 +61,17 @@ void print(const std::vector<FrameReport>& reports, bool with_counters) {
                100 * frame.share_traced_again, format_size(frame.longest_queue_bytes));
     if (with_counters) fmt::print("  {}\n", frame.counters.ShortDebugString());
   }
+}
+
+void print_percentiles(std::vector<FrameReport> frames) {
+  if (frames.empty()) return;
+  std::ranges::sort(frames, {}, &FrameReport::seconds);
+  const auto within = [&](size_t percent) {
+    return frames[(frames.size() * percent - 1) / 100].seconds;
+  };
+  fmt::print(
+      "Of {} working frames, half took at most {:.1f} s, 19 in 20 {:.1f} s, and all {:.1f} s.\n",
+      frames.size(), within(50), within(95), within(100));
 }
 
 void print_json(const std::vector<FrameReport>& reports) {
@@ -111,6 +126,7 @@ int main(int argc, char** argv) try {
     ferry::simulator::print_json(reports);
   } else {
     ferry::simulator::print(reports, counters);
+    if (load.department.artists > 0) ferry::simulator::print_percentiles(reports);
   }
   return EXIT_SUCCESS;
 } catch (const std::exception& error) {

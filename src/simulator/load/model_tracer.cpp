@@ -137,6 +137,7 @@ void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
 
 ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch start,
                                          uint32_t paths, bool is_new) {
+  if (!model_.has_hops()) return {TrafficModel::kSteps};
   const uint64_t dice = scramble(uint64_t{frame_->shot.seed} << 48 | uint64_t{sample} << 32 |
                                  uint32_t{pixel.y} << 16 | row_of(pixel).x);
   const bool is_counted = scramble(dice + pixel.x) % kRegionScale < paths;

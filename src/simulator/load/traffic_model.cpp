@@ -12,10 +12,22 @@ namespace {
 constexpr uint32_t kCrates = 16'000;
 constexpr uint32_t kMoves = 1 << 14;
 
+// A production shot is only a cost: the seconds of rendering that its working frame of 1920 x 1080
+// x 16 took on 400 real cores. That is about three fifths of a frame's time, and the rest stands
+// for the hops. See journal/a-department.md.
+constexpr TrafficModel::Shape measured(std::string_view name, double rendering_seconds) {
+  return {name, rendering_seconds / 0.6 * 400e6 / (1920 * 1080 * 16), 0.5, 0, 0, 0, 0, 0, 0};
+}
+
 constexpr auto kShapes = std::to_array<TrafficModel::Shape>({
     {"waterfront", 8, 0.5, 0.1, 0.15F, 3, 0.4F, 600, 1.6},
     {"aerial", 9, 0.45, 0.8, 0.4F, 6, 0.15F, 1200, 1.0},
     {"market", 18, 0.52, 0.04, 0.2F, 8, 0.8F, 900, 0.4},
+    measured("regatta", 4.0),
+    measured("tavern", 4.7),
+    measured("grove", 3.5),
+    measured("cloud", 11.5),
+    measured("fur", 11.0),
 });
 
 // Interleaves the bits, so that cells which are close on the screen get numbers that are close.

@@ -24,8 +24,8 @@ class TrafficModel {
   struct Shape {
     std::string_view name;
     double path_microseconds;
-    double center;  // Of the regions in view, as a share of all of them.
-    double span;
+    double center;     // Of the regions in view, as a share of all of them.
+    double span;       // If this is zero, no path leaves its home.
     float near_share;  // Of the steps, those that go to a neighbour of the last region,
     uint32_t reach;    // which is at most this far away.
     float hot_share;   // Those that go to a region that the whole frame needs, by Zipf's law.
@@ -43,6 +43,7 @@ class TrafficModel {
   Shot shot() const;
   double step_microseconds() const { return shape_.path_microseconds / kSteps; }
 
+  bool has_hops() const { return shape_.span > 0; }
   uint32_t first_region(const Shot& shot, Pixel pixel) const;
   // `dice` are 16 random bits.
   uint32_t next_region(uint32_t region, uint16_t dice) const {
