@@ -9,8 +9,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [Long paths are taken for lost, and then slow the recovery from a real loss](long-paths-are-taken-for-lost.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
-- [A simulated frame on workers of 2 MB or less can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
-- [Some nests of native instances are still read very slowly](particular-nests-read-slowly.md)
 
 ## Fixed: lost data
 
@@ -227,6 +225,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One artist's `submit --variant` changed what a pushed name meant for everybody](variant-moves-name.md)
 - [A vast floor was shaded in the wrong place](vast-floor-moves-its-hits.md)
 - [USD's vertex colours turned grey at a distance and in bounce light](vertex-colours-turn-grey.md)
+- [A volume's glow ignored the gain and tint of its group](volume-glow-ignores-its-group.md)
 - [The visibility and matte primvars of other renderers were ignored](visibility-primvars-ignored.md)
 - [What an importer could not render ended in exit 0](wrong-pictures-exit-0.md)
 
@@ -273,7 +272,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [A large network took minutes to read](large-networks-read-slowly.md)
 - [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
+- [Some nests of native instances were read very slowly](particular-nests-read-slowly.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
+- [A simulated frame on tiny workers could outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
 - [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md): `client/busy-farm-starves-push`

@@ -313,10 +313,14 @@ void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& brick
 
   // No light sampling finds a glow, so it is the path's alone, and none of its fork's.
   if (const Mask glowing = packet.live && !is_black(collisions.emission); any(glowing)) {
-    const WideRgb light = weighted_emission(frame_, packet, {collisions.emission});
+    const BakedGlows& baked = frame_.lights.baked();
+    const WideRgb glow = gather([&](int lane) {
+      return baked.emission(in_lane(collisions.emission, lane), collisions.objects[lane]);
+    });
+    const WideRgb light = weighted_emission(frame_, packet, {glow});
     for (const int lane : glowing) {
       if (packet.paths[lane]->role == PathRay::Role::kPath)
-        add_emission(packet, lane, in_lane(light, lane), {});
+        add_emission(packet, lane, in_lane(light, lane), baked.traits(collisions.objects[lane]));
     }
   }
   for (const int lane : stopped&& packet.live&& packet.bounce == 0) {
@@ -357,14 +361,15 @@ void Shader::add_emission(const Packet& packet, int lane, Rgb light,
                           const LightTraits& traits) const {
   Landing& landing = *packet.landings[lane];
   const PathRay& path = *landing.path;
-  const auto add = [&](float factor, PassSplit passes) {
-    landing.scatter.add_light({light * factor, traits.group, passes,
+  const auto add = [&](float factor, PathStates states) {
+    if (!traits.is_of_the_shot) states.end_in_glow();
+    landing.scatter.add_light({light * factor, traits.group, states,
                                frame_.clamp.mark(path.key.sample, path.scatterings() >= 2)});
   };
-  add(traits.factor_along(path.kind()), path.bounce == 0 ? PassSplit::emission() : path.passes);
+  add(traits.factor_along(path.kind()), path.states);
   if (path.specular_share == 0) return;
   add(traits.specular_surplus() * static_cast<float>(path.specular_share) / 255,
-      path.scatterings() == 1 ? PassSplit{} : path.passes);
+      path.scatterings() == 1 ? path.states.without_diffuse() : path.states);
 }
 
 // For a landing of a ray from the camera.
@@ -389,7 +394,7 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
     const WideRgb light = weighted_emission(frame_, packet, emission) * glow;
     for (const int lane : emitting)
       add_emission(packet, lane, in_lane(light, lane),
-                   meeting_.traits_of(packet.landings[lane]->hit));
+                   meeting_.traits_of(packet.landings[lane]->hit, objects[lane]));
   }
   for (const auto& [lane, seen, traits] : meeting_.twins()) {
     const WideRgb light = weighted_emission(frame_, packet, {widen(seen.radiance), seen.pdf});

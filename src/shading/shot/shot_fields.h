@@ -15,12 +15,6 @@ inline Names names_of(ColorSpace) {
   static constexpr std::string_view kNames[] = {"rec709", "acescg"};
   return kNames;
 }
-inline constexpr std::string_view kAovNames[] = {
-    "albedo",   "normal",   "depth",        "position",    "diffuse",
-    "specular", "emission", "light_groups", "cryptomatte", "motion"};
-inline constexpr bool Aovs::*kAovFlags[] = {
-    &Aovs::albedo,   &Aovs::normal,   &Aovs::depth,        &Aovs::position,    &Aovs::diffuse,
-    &Aovs::specular, &Aovs::emission, &Aovs::light_groups, &Aovs::cryptomatte, &Aovs::motion};
 
 void describe(Is<FogSettings> auto& fog, auto& field) {
   field("density", fog.density, {0});
@@ -61,6 +55,7 @@ void describe(Is<Shot> auto& shot, auto& field) {
   if (!std::is_const_v<std::remove_reference_t<decltype(shot)>> || shot.fog.density != 0)
     field("fog", shot.fog, {});
   field("lights", shot.lights, {});
+  unless_usual(field, "emitters", shot.emitters, {});
   field("groups", shot.groups, {});
   field("objects", shot.objects, {});
   field("materials", shot.materials, {});

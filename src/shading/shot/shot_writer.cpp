@@ -99,12 +99,17 @@ class Writer {
     write_object([&] { shot_fields::describe(group, *this); });
   }
 
+  void write(const EmitterSetting& emitter) {
+    write_object([&] { shot_fields::describe(emitter, *this); });
+  }
+
   void write(const ObjectSetting& object) {
     write_object([&] { shot_fields::describe(object, *this); });
   }
 
   void write(const std::vector<Light>& lights) { write_lines(lights); }
   void write(const std::vector<ObjectSetting>& objects) { write_lines(objects); }
+  void write(const std::vector<EmitterSetting>& emitters) { write_lines(emitters); }
   void write(const std::vector<GroupSetting>& groups) { write_lines(groups); }
   void write(const std::vector<MaterialOverride>& materials) { write_lines(materials); }
 
@@ -161,13 +166,7 @@ class Writer {
     text_ += "null";
   }
 
-  void write(Aovs aovs) {
-    std::vector<std::string_view> names;
-    for (size_t i = 0; i < std::size(shot_fields::kAovNames); ++i) {
-      if (aovs.*shot_fields::kAovFlags[i]) names.push_back(shot_fields::kAovNames[i]);
-    }
-    write(names);
-  }
+  void write(const Aovs& aovs) { write(aovs.items()); }
 
   bool says_what_is_off_;
   std::span<const std::string_view> omitted_;

@@ -2,7 +2,6 @@
 
 import dataclasses
 import hashlib
-import itertools
 from collections.abc import Iterable
 
 import numpy
@@ -19,7 +18,7 @@ from geometry.curves import read_curves
 from geometry.instance_tables import fit_a_table, write_tables
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
 from geometry.meshes import read_mesh, shown_subsets
-from geometry.movers import Batch, change_of_form, keys_of_copies, shutter_of, with_keys
+from geometry.movers import Batch, change_of_form, is_animated, is_worth_carrying, keys_of_copies, shutter_of, with_keys
 from geometry.origins import origin_of, recentered
 from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
@@ -29,7 +28,7 @@ from geometry.volumes import Volume
 from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.light_motion import own_stretch
-from shot.lights import read_light, require_room_for_lights
+from shot.lights import read_light, require_few_lights, require_room_for_lights
 from shot.linking import Object
 from shot.visibility import Visibility, alike_instances
 from shutter import in_step
@@ -100,13 +99,9 @@ class SceneWriter:
         self._collections = CollectionReach()
         self._copies = CopyCounter()
         self._particular = set()  # The roots of the prototypes that depend on more than their traits.
-        self._light_shapes = itertools.count()
         self.world = Space(None)
         self.objects = {}  # By name.
-
-    @property
-    def material_overrides(self):
-        return list(self._looks.overrides.values())
+        self.overrides = self._looks.overrides
 
     def add_to_world(self, prim, scope):
         for item in self._items_of(prim, scope):
@@ -217,7 +212,7 @@ class SceneWriter:
         if shared not in self._identities:
             self._identities[shared] = identity_of(self._context.stage, instance)
         placements = (*scope.placements, scope)
-        scope = dataclasses.replace(scope, placements=placements, visibility=scope.visibility.for_prototype())
+        scope = scope.but(placements=placements, visibility=scope.visibility.for_prototype())
         return self._prototype(instance, self._identities[shared], scope, self._traversal.under)
 
     def _instances_of(self, prim, scope):
@@ -326,6 +321,8 @@ class SceneWriter:
             scope,
             transform=numpy.identity(4),
             motion=None,
+            travels=False,
+            blinks=False,
             is_reset=False,
             prototypes=(*scope.prototypes, (root.GetPath(), identity)),
         )
@@ -336,6 +333,7 @@ class SceneWriter:
         if scope.blur_scale != 1:
             key = digest(key, scope.blur_scale)
         if key not in self._prototypes:
+            require_few_lights(sum(len(item.prototype.lights) for item in items if isinstance(item, Copies)))
             instance = root.GetPath() if scope.placements else None
             self._prototypes[key] = Space(key, instance=instance, root=root.GetPath())
             for item in items:
@@ -378,12 +376,15 @@ class SceneWriter:
         with blaming(item.prim.GetPath()):
             if isinstance(item, Copies):
                 self._write_copies(item, space)
-            elif (space is self.world and any(look.needs_prototype for look in item.looks)) or (
+            elif (space is self.world and self._is_better_as_prototype(item)) or (
                 item.scope.motion and keys_of_copies(self._context, item.prim, item.scope, *ONE_COPY).shape[1] > 1
             ):
                 self._write_copies(self._as_prototype(item, space), space)
             else:
                 self._write_surface(item, space, self._add_light_on(item, space))
+
+    def _is_better_as_prototype(self, item: Surface) -> bool:
+        return any(look.needs_prototype for look in item.looks) or is_worth_carrying(self._context, item.prim, item.scope)
 
     def _as_prototype(self, item: Surface, space: Space) -> Copies:
         """Only an instance can have a transform that moves. Its geometry is then the same in every frame, too."""
@@ -402,23 +403,27 @@ class SceneWriter:
         if part:
             tail, inner = tail + item.way_to_parts + part[0], part[1]
             values = {**values, **inner.visibility}
+        flags = {"is_animated": True} if is_animated(self._context, item.prim, item.scope) else {}
         if space is self.world:
             drawn = inner.drawn if item.prim.IsInstance() and inner else []
             self.objects.setdefault(f"{path}{tail}", Object(path, values, drawn))
-            return {"place": f"{path}{tail}", "into": None}
+            return {"place": f"{path}{tail}", "into": None, **flags}
         if values:
             name = _within(path if tail else item.scope.visibility.source, space.root) + tail
             space = space.parts.setdefault(name, Space(digest(space.key, name), root=space.root, visibility=values))
         space.has_geometry = True
         if space.drawn[-1:] != [own := _within(path, space.root)]:
             space.drawn.append(own)
-        return {"place": str(path), "into": space.key}
+        return {"place": str(path), "into": space.key, **flags}
 
     def _add_light_on(self, surface: Surface, space: Space) -> dict:
         """Returns the field by which its triangles reach that light."""
         if not (light := surface.looks[0].light):
             return {}
-        light = dataclasses.replace(light, shape=next(self._light_shapes))
+        path = surface.prim.GetPath()
+        # Every process that reads this prototype gives it the same number.
+        name = digest(space.key, _within(path, space.root) if space.root else str(path))
+        light = dataclasses.replace(light, shape=int(name[:12], 16))
         space.lights.append((light, IN_PLACE))
         return {"light_shape": light.shape}
 
@@ -463,6 +468,7 @@ class SceneWriter:
                 key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
                 self._stream.write("instances", prototype=key, key_count=transforms.shape[1], transforms=transforms[..., :3], **fields, **numbers)
             numbers = {name: number + len(transforms) for name, number in numbers.items()}
+            require_few_lights(len(space.lights) + len(transforms) * len(prototype.lights))
             for light, transform in prototype.lights:
                 require_room_for_lights(self._context, (len(space.lights) + len(transforms)) * (1 + transforms.shape[1] // 16))
                 if light.links and prototype.instance:
