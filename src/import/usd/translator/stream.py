@@ -93,7 +93,8 @@ class Pipe:
 class Stream:
     def __init__(self, output):
         self.outlet: Outlet = Pipe(output)
-        self.refusals = 0  # How often something was unsupported.
+        # How often something was unsupported, or USD has complained. In an assistant, a lack of memory may be why.
+        self.troubles = 0
         self._warned = set()
         self._answers = {}
 
@@ -122,7 +123,7 @@ class Stream:
     def unsupported(self, place: object, kind: str, text: str) -> None:
         """For every place where the picture would differ from what the stage asks for. The text says what is
         asked for, and what is drawn instead. The kinds are those of ../../unsupported.h."""
-        self.refusals += 1
+        self.troubles += 1
         self.write("unsupported", place=str(place), what=kind, text=text)
 
     def warn(self, place, text):

@@ -164,6 +164,7 @@ class Stage:
     def report_complaints(self, place):
         """Passes on what USD has said while values were read, once for each of its functions."""
         for complaint in self._take_complaints(place):
+            self._stream.troubles += 1
             if complaint.sourceFunction not in self._complainers:
                 self._complainers.add(complaint.sourceFunction)
                 self._stream.warn(place, f"USD says: {_text_of(complaint)}")
@@ -225,6 +226,7 @@ class Stage:
                 self.usd.LoadAndUnload(paths, [], policy)
             self._settle(paths)
         except StageError as error:
+            self._stream.troubles += 1
             self._unload(paths)
             raise UnreadablePayload(error) from error
         return self.usd.GetPrimAtPath(paths[0])
@@ -245,6 +247,7 @@ class Stage:
             self._materialx.stand_in_for_files(self.usd)
             self._take_complaints(paths[0])
         for place, text, is_fatal in sorted(map(self._explain, self.usd.GetCompositionErrors())):
+            self._stream.troubles += is_fatal
             if not is_fatal:
                 self._stream.warn(place, text)
             elif not self.lost_layers.note(self.usd.GetPrimAtPath(place), text):

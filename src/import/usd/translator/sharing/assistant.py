@@ -42,13 +42,13 @@ class Assistant:
         self._world = world
         self._questions = questions
         self._turns: list[Turn] = []
-        self._refusals_handed_back = 0
+        self._troubles_handed_back = 0
         world.context.stream.outlet = self
 
     def walk(self, descent: Descent, stretch: list[Stop]) -> Report:
         context, traversal = self._world.context, self._world.traversal
         self._turns = [Turn()]
-        self._refusals_handed_back = context.stream.refusals = 0
+        self._troubles_handed_back = context.stream.troubles = 0
         context.stage.names.claims.clear()
         for stop in stretch:
             if not (found := descent.to(stop.path)):
@@ -60,7 +60,7 @@ class Assistant:
                 self._add(*inner)
         context.stage.report_complaints(stretch[-1].path)
         context.stage.check_packages()
-        turns = self._turns if context.stream.refusals == self._refusals_handed_back else None
+        turns = self._turns if context.stream.troubles == self._troubles_handed_back else None
         return Report(turns, context.stage.names.claims, context.stage.variants.offered(), context.stage.is_animated, context.has_lighting, context.uses_shutter)
 
     def put(self, shared: str | None, pieces: Iterable[Any]) -> None:
@@ -75,15 +75,15 @@ class Assistant:
 
     def _add(self, prim: Usd.Prim, scope: Scope) -> None:
         stream, writer, path = self._world.context.stream, self._world.writer, prim.GetPath()
-        before = stream.refusals
+        before = stream.troubles
         writer.objects.clear()
         writer.overrides.clear()
         writer.world.lights.clear()
         is_of_the_shot = self._world.add(prim, scope)
         turn = self._turns[-1]
         turn.overrides = dict(writer.overrides)
-        if is_of_the_shot or stream.refusals > before:
-            self._refusals_handed_back += stream.refusals - before
+        if is_of_the_shot or stream.troubles > before:
+            self._troubles_handed_back += stream.troubles - before
             turn.records, turn.handed_back = [], str(path)
             self.begin_turn()  # For what is said on the way to the next prim.
         else:
