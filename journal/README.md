@@ -163,6 +163,7 @@ the commits that it cites.
 | [curves](curves.md) | How are hairs stored and hit? | As straight segments with a hit in closed form, under boxes that turn and move with them. | 352 bytes a moving hair; equal noise in 0.34 to 0.39 of Cycles' time |
 | [macrocells](macrocells.md) | Must a ray pay for each brick that it crosses? | No: it leaps under a majorant that 512 bricks share, and rays wait for memory together. | A smoky room 1.8 times as fast, and a cloud 1.6 |
 | [volumes](volumes.md) † | How is a grid cut among workers without changing a bit? | A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. | A cloud in 0.17 of Cycles' time |
+| [reading-usd-faster](reading-usd-faster.md) | How is a stage of many prims read quickly? | Forks of the translator report on stretches of it. | 50,000 meshes in 6.7 s, from 29 |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [animated-geometry](animated-geometry.md) | How does geometry move from frame to frame? | Each frame is a scene, pushed as an edit of the one before. | The workers bake 1 to 2% of a scene for each later frame |
 | [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |
