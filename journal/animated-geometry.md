@@ -26,6 +26,38 @@ table is part of it. In a scene with two emissive triangles, a later frame sent 
 **Two traps.** Interpolating between two equal keys can change the last bit, which would send a still object again, so equal keys are not interpolated. And
 each frame leaves a scene with no name, which the farm kept for a day, though it holds only 1,024. It now keeps them for ten minutes once it is half full.
 
+## The set apart from the action
+
+**The problem.** One k-d tree held everything, so twenty walkers changed a quarter of a set's regions in every frame. And with the shutter closed, a rigid groom was placed in the
+world, and so was new in each.
+
+**Decision.** An importer says of each mesh and instance whether another frame may change it. Those get a second k-d tree in the world's space (`bake/set.h`). Regions could overlap
+already, so the index, the workers and the rays know nothing of it, and the pixels are those of one tree. A rigid mesh or groom of 2,048 points or more becomes an instance, which
+rounds otherwise. Both answers come from the source alone, so no scene depends on which frame was pushed first.
+
+Two others were thought through and not built. A prototype for all the action would cost each ray a transform, and change the bits. Comparing a frame with the one before would make a
+scene's id depend on its history.
+
+These are of `ferry push --time N` to four workers, in one run each on a busy machine. Frame 3 cost about what frame 2 did.
+
+| | Sent | Baked | Wall | The client's user CPU |
+|---|---|---|---|---|
+| `bench/walk.py`, over 4 M triangles: frame 1 (69958a9c) | 125 MB | 78.6 MB | 3.7 s | 7.1 s |
+| Frame 2, one tree (69958a9c) | 28.4 MB | 17.9 MB | 2.0 s | 5.5 s |
+| **Frame 2, two trees** | 3.0 MB | 1.7 MB | 1.7 s | 5.9 s |
+| A room from Blender, with a skinned figure and 60,000 rigid hairs: frame 1 (69958a9c) | 16.3 MB | 17.8 MB | 2.7 s | 3.8 s |
+| Frame 2, one tree (69958a9c) | 15.9 MB | 17.2 MB | 2.6 s | 3.8 s |
+| **Frame 2, two trees** | 1.4 MB | 1.0 MB | 1.9 s | 2.9 s |
+
+The second tree and the instances were not measured apart, and nor was the speed of tracing.
+
+**What falls short.** A next frame was to be ready in a third of a first push's time, and takes 45% and 70% of it, because the client still reads and hashes the whole set. A material
+that is animated, and a far place of a wide scene, still change the regions that they are in. The set is shared only on disk: each frame reads its regions again, and fetches its own replicas.
+
+**Written, and not in use** (8d75b9c6). There the region pool goes by content, one `Replicator` is the steward of each region that scenes share and lends its replica to the others, the
+leader counts a shared set once, and `--frames` reads up to four frames side by side. It compiles, and the older unit tests of replicas, scene memory and turns pass. Its three
+new tests of the worker have not yet passed, and it has run neither on a farm nor in the simulator.
+
 ## Draco and meshopt
 
 Both libraries decode a whole mesh or buffer view at once. Ferry writes the result to a scratch file, so the rest of the importer reads it by range as before.
