@@ -44,7 +44,7 @@ class LoadSimulation {
  public:
   LoadSimulation(const LoadScenario& load, bool verbose)
       : load_(load),
-        subject_(load.harbor_bytes > 0 ? traced_harbor(load.harbor_bytes)
+        subject_(load.harbor_bytes > 0 ? traced_harbor(load.harbor_bytes, load.is_production)
                                        : modelled_harbor(load.has_textures)),
         scenario_(farm_for(load)),
         timeline_(load.seed, verbose),

@@ -31,6 +31,7 @@ struct LoadScenario {
   // If it is not zero, a harbor of this size is really traced, and the views are its shots. Hops,
   // bytes and steps are then the real kernel's, but only small frames can be afforded.
   uint64_t harbor_bytes = 0;
+  bool is_production = false;  // Whether that harbor has fur, skin and smoke.
 
   uint32_t width = 3840;
   uint32_t height = 2160;

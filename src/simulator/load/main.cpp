@@ -33,6 +33,7 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--slow-port", load.slow_port, "One machine's packets take so many times as long");
   app.add_option("--harbor", load.harbor_bytes, "Really trace a harbor of this size, and its shots")
       ->transform(CLI::AsSizeValue(false));
+  app.add_flag("--production", load.is_production, "Add fur, skin and smoke to that harbor");
   app.add_option("--width", load.width);
   app.add_option("--height", load.height);
   app.add_option("--spp", load.samples);

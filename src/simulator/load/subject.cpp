@@ -78,9 +78,9 @@ Subject modelled_harbor(bool has_textures) {
           make<ModelTracer>, modelled_size};
 }
 
-Subject traced_harbor(uint64_t bytes) {
+Subject traced_harbor(uint64_t bytes, bool is_production) {
   const auto scene = std::make_shared<const ToyScene>(
-      bake_harbor({.size = bytes, .region_size = kTracedRegionBytes}));
+      bake_harbor({.size = bytes, .region_size = kTracedRegionBytes, .production = is_production}));
   const auto shot = [scene](const std::string& view) {
     for (const NamedShot& named : scene->index->shots()) {
       if (named.name == view) return parse_shot(named.json, view);

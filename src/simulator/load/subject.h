@@ -21,6 +21,6 @@ struct Subject {
 Subject modelled_harbor(bool has_textures);
 // A real one with its own shots and textures, which the real kernel traces. A turn's time is worked
 // out from its counts, so a run is the same on every machine.
-Subject traced_harbor(uint64_t bytes);
+Subject traced_harbor(uint64_t bytes, bool is_production);
 
 }  // namespace ferry::simulator
