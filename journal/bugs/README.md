@@ -7,7 +7,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [Long paths are taken for lost, and then slow the recovery from a real loss](long-paths-are-taken-for-lost.md)
 - [An artist who floods a simulated farm can get too far ahead of another](flood-gets-too-far-ahead.md)
 - [Hundreds of workers can swamp a small store](workers-swamp-a-small-store.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
@@ -299,6 +298,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Healthy workers with a very large library went down and up, and pushes never ended](large-library-starves-heartbeats.md)
 - [`ferry render` all but hung on a region whose masks were larger than `--memory`](large-region-read-for-every-ray.md)
 - [While losses were reported all the time, rays that were only late were traced again and again](late-rays-are-taken-for-lost.md)
+- [Long paths were taken for lost, and then slowed the recovery from a real loss](long-paths-are-taken-for-lost.md)
 - [One coordinator's bad `tokens` file shut out every client](leader-without-tokens.md): `coordinator/leader-without-tokens`
 - [A link that dropped large packets stalled frames and pushes](link-drops-large-packets.md): `promises/link-drops-large-packets`
 - [A drain never ended beside a scene whose index was lost](lost-index-blocks-drain.md)

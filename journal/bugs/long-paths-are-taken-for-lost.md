@@ -1,15 +1,17 @@
-# Long paths are taken for lost, and then slow the recovery from a real loss
+# Long paths were taken for lost, and then slowed the recovery from a real loss
 
-**Status:** open. **Kind:** lost time. **Reproductions:** none but two frames on [400 real workers](../wide-runs.md). It has no test yet.
+**Status:** fixed. **Kind:** lost time. **Reproductions:** its tests, and two frames on [400 real workers](../wide-runs.md).
 
 **How it showed.** With no fault, 351 pieces of a final of `regatta` started again after 12 s of silence, and its first preview came after 76 s of 80. A final of `tavern` restarted 74, and then lost a machine
 with 65% done. Its last twentieth took 42 s. Crops of both images were exact.
 
-**The likely cause,** from the code alone. A path through fur or skin may hop for many seconds and send its home nothing, and in mid-frame each hop waits up to half a second for two batches. The home cannot tell that from a loss.
-When the late results come, `Home::note_lateness` raises the job's least patience to twice what has run out, so to 24 s or more. That also replaces the 1 s for which the home would wait after a real loss. Why
-the preview was so late is not known, since the rays of a first pass do not wait for batches.
+**Cause.** The steps of a walk return no credit, and nor does a ray that only crosses regions. So a path could hop for many seconds and send its home nothing, and the home could not tell that from a loss.
+When the late results came, the job's least patience rose to 24 s. That also replaced the 1 s for which the home waits after a real loss.
 
-**What it cannot do.** Only the piece's unfinished pixels are traced again, and its patience doubles at each such restart, up to 2^20 times. So the restarts end once the patience is longer than the silence. A worker's death
-resets that doubling, but not what the job has learnt. No number of these restarts fails a job, and results under an old ticket are ignored, so no pixel changes.
+**Fix.** Every turn sends results to the home of each attempt that it has met, even if they are empty. A silence is then one hop long at most. The two timeouts also learn apart.
 
-**A fix** would have a long path send its home an empty result every so many hops, or make such paths urgent.
+To send such news only every so many hops would need a count in every ray. It would also not do after a reported loss, since in mid-frame two hops can take the whole second.
+
+**Test.** `worker.HomeTest.WaitsForAPathThatHopsForAMinuteAndSoonNoticesItsLoss` and `RetriesPromptlyAfterALossThoughItsLastResortHasProvedTooShort`, which were seen to fail without the fix.
+
+**Cost.** About ten bytes for each attempt in a turn that ends none of its rays. A piece that has lost one ray starts again only when its other paths have ended.

@@ -304,9 +304,8 @@ void Home::note_lateness(const Ticket& ticket) {
     return entry.second.first_attempt == abandoned->second.first_attempt;
   };
   if (std::ranges::any_of(tasks_, is_its_task)) {
-    Holding& own = holdings_[ticket.job];
-    own.least_patience = std::max(own.least_patience, 2 * abandoned->second.patience);
-    own.patience_changed = context_.runtime.now();
+    LeastPatience& least = holdings_[ticket.job].*abandoned->second.timeout;
+    least = {std::max(least.time, 2 * abandoned->second.patience), context_.runtime.now()};
   }
   abandoned_.erase(abandoned);
 }
@@ -334,7 +333,8 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
   }
   stats_.counters(job).finished_paths += attempt.paths();
   close(task);
-  relax_patience(holdings_[job]);
+  holdings_[job].after_a_loss.relax(context_.runtime.now());
+  holdings_[job].last_resort.relax(context_.runtime.now());
 }
 
 // Rays that are merely lost are retried for as long as it takes, since the farm may mend.
@@ -355,11 +355,8 @@ void Home::retry_or_fail(Tasks::iterator task, std::string_view refusal) {
 }
 
 // This waits for a finished piece, so that the patience cannot run out on every attempt.
-void Home::relax_patience(Holding& holding) const {
-  const Instant now = context_.runtime.now();
-  if (now - holding.patience_changed < kPatienceMemory * holding.least_patience) return;
-  holding.least_patience /= 2;
-  holding.patience_changed = now;
+void Home::LeastPatience::relax(Instant now) {
+  if (now - changed >= kPatienceMemory * time) *this = {time / 2, now};
 }
 
 // Only an overcommitted home can lack the room to defer rays, and must then shed the attempt. All
@@ -433,30 +430,32 @@ void Home::check_deadlines() {
     const Task& own = task->second;
     if (own.attempt.credit_out() == 0 || own.deferred_runs > 0) continue;
     const Duration silence = now - own.last_news;
-    const Duration least = holdings_[own.ticket.job].least_patience;
+    const Holding& holding = holdings_[own.ticket.job];
+    const Duration least = holding.after_a_loss.time;
     const Duration after_a_loss = std::max(least, backed_off(kPatienceAfterALoss, own.restarts));
-    const Duration last_resort = std::max(
-        {least, backed_off(kPatience, own.restarts), kPatience * (1 << min(own.timeouts, 20U))});
+    const Duration last_resort =
+        std::max({least, holding.last_resort.time, backed_off(kPatience, own.restarts),
+                  kPatience * (1 << min(own.timeouts, 20U))});
     if (task->first < first_unsuspected_ && silence >= after_a_loss) {
       const bool follows_a_death = now - last_worker_lost_ < kAftermath;
       abandon(task, follows_a_death ? &JobCounters::lost_worker_paths : &JobCounters::dropped_paths,
-              after_a_loss);
+              &Holding::after_a_loss, after_a_loss);
     } else if (silence >= last_resort) {
       ++task->second.timeouts;
       ++stats_.counters(own.ticket.job).silent_pieces;
       context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
                             LogField("tile", own.piece.tile), LogField("job", own.ticket.job),
                             seconds(silence));
-      abandon(task, &JobCounters::timed_out_paths, last_resort);
+      abandon(task, &JobCounters::timed_out_paths, &Holding::last_resort, last_resort);
     }
   }
   last_check_ = now;
 }
 
-void Home::abandon(Tasks::iterator task, RetryCounter cause, Duration patience) {
+void Home::abandon(Tasks::iterator task, RetryCounter cause, Timeout timeout, Duration patience) {
   // A silence in which the home itself was paused says nothing about the farm.
   if (context_.runtime.now() - last_check_ < kOwnPause)
-    abandoned_[task->first] = {task->second.ticket, patience, task->second.first_attempt};
+    abandoned_[task->first] = {task->second.ticket, timeout, patience, task->second.first_attempt};
   if (abandoned_.size() > kAbandonedPerThread * context_.options.threads)
     abandoned_.erase(abandoned_.begin());
   restart(task, cause, false);

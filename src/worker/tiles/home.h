@@ -74,22 +74,31 @@ class Home {
     uint32_t first_attempt = ticket.attempt;  // It names the task through its restarts.
   };
   using Tasks = std::map<uint32_t, Task>;  // By the number of the attempt.
+  // Twice the longest patience that has proved too short.
+  struct LeastPatience {
+    Duration time{};
+    Instant changed;
+
+    void relax(Instant now);
+  };
   // One job's share of the home's credit, memory and tasks.
   struct Holding {
     uint64_t credit = 0;
     uint64_t sums_bytes = 0;
     uint64_t split_bytes = 0;
     uint64_t tasks = 0;
-    uint64_t last_served = 0;   // The value of `pieces_taken_` at the job's last piece.
-    Duration least_patience{};  // Twice the longest patience that has proved too short.
-    Instant patience_changed;
+    uint64_t last_served = 0;  // The value of `pieces_taken_` at the job's last piece.
+    LeastPatience after_a_loss;
+    LeastPatience last_resort;  // It is kept apart, so that it cannot slow a recovery.
     std::map<uint32_t, DeferredRays> deferred;  // By pass.
 
     uint64_t deferred_bytes() const;
   };
+  using Timeout = LeastPatience Holding::*;
   // An attempt that was restarted when it had been silent for `patience`.
   struct Abandoned {
     Ticket ticket;
+    Timeout timeout = nullptr;
     Duration patience{};
     uint32_t first_attempt = 0;  // Of its task.
   };
@@ -113,11 +122,10 @@ class Home {
   void note_lateness(const Ticket& ticket);
   void add_results_to(Tasks::iterator task, ByteView records);
   void retry_or_fail(Tasks::iterator task, std::string_view refusal);
-  void relax_patience(Holding& holding) const;
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();
   void check_invariants() const;
-  void abandon(Tasks::iterator task, RetryCounter cause, Duration patience);
+  void abandon(Tasks::iterator task, RetryCounter cause, Timeout timeout, Duration patience);
   void restart(Tasks::iterator task, RetryCounter cause, bool backs_off);
   void close(Tasks::iterator task);
   void recount_split_bytes(Task& task, bool is_open = true);

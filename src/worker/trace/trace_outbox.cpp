@@ -55,8 +55,8 @@ void TraceOutbox::write_results(const Account& account, RunBuffer& runs) {
     merger_.add_first_hit(first_hits_[i].pixel, first_hits_[i].value);
   for (uint32_t i = account.last_split; i != kNoEntry; i = splits_[i].previous)
     merger_.note_split({splits_[i].pixel, splits_[i].value});
-  if (merger_.take(runs.records()))
-    runs.end_run(account.ticket.home, account.ticket, RunKind::kResults);
+  merger_.take(runs.records());
+  runs.end_run(account.ticket.home, account.ticket, RunKind::kResults);
 }
 
 }  // namespace ferry

@@ -39,6 +39,9 @@ class RunBuffer {
 // Collects a turn's output, for any attempts in any order, and sorts it into few runs. Each attempt
 // gets one run of results, and one run of rays for each destination. On a big farm most attempts
 // have only a ray or two in a turn, so nothing is allocated for each attempt or run.
+//
+// The run of results is sent even if it is empty. A path may hop a thousand times with nothing to
+// show, and its home could not otherwise tell that from a loss.
 class TraceOutbox {
  public:
   using Attempt = uint32_t;  // An index that stands for a ticket until `take` or `clear`.

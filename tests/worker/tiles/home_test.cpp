@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "worker/trace/trace_outbox.h"
 #include "worker/worker_parts.h"
 
 namespace ferry::testing {
@@ -275,6 +276,32 @@ TEST_F(HomeTest, LearnsNothingFromAPeerThatWakesWhenItsRaysHaveBeenTracedAgain) 
     }
     send_credit_home(worker_, frozen);
   }
+  EXPECT_TRUE(retries_promptly(7));
+}
+
+TEST_F(HomeTest, WaitsForAPathThatHopsForAMinuteAndSoonNoticesItsLoss) {
+  const Started out = leave_one_bundle_out();
+  TraceOutbox elsewhere(worker_.shot);
+  for (int hop = 0; hop < 120; ++hop) {
+    elsewhere.forward(elsewhere.enter(out.ticket), 1, PathRay{}, Hit{}, Cursor{});
+    elsewhere.take().for_each_run([&](WorkerNumber to, const ferry::Run& run) {
+      if (to == out.ticket.home) worker_.home.receive(run);
+    });
+    if (hop == 60) worker_.home.receive({.kind = RunKind::kSomethingLost});
+    wait(500ms);
+  }
+  EXPECT_EQ(counters_.retried_paths, 0);
+  wait(1s);
+  EXPECT_EQ(counters_.dropped_paths, out.range.paths);
+}
+
+TEST_F(HomeTest, RetriesPromptlyAfterALossThoughItsLastResortHasProvedTooShort) {
+  worker_.trace(row_of_tiles(8, 1), {0});
+  const std::vector<Started> late = start_paths(worker_);
+  for (int second = 0; second < 15; ++second) wait(1s);
+  ASSERT_EQ(counters_.silent_pieces, 1);
+  send_credit_home(worker_, late);
+  send_credit_home(worker_, start_paths(worker_));
   EXPECT_TRUE(retries_promptly(7));
 }
 
