@@ -29,7 +29,9 @@ constexpr bool kIsA<Template<Args...>, Template> = true;
 // What a list of that name may hold at most, which the checker tests apart from its items.
 const std::map<std::string_view, size_t> kMostItems = {{"lights", kMaxEmitters},
                                                        {"via", kMaxCameraKeys},
+                                                       {"blockers", kMaxLightBlockers},
                                                        {"groups", kMaxGroupSettings},
+                                                       {"emitters", kMaxEmitterSettings},
                                                        {"objects", kMaxObjectSettings},
                                                        {"materials", kMaxMaterialOverrides},
                                                        {"illuminates", kMaxObjectPatterns},
@@ -135,7 +137,8 @@ Json schema_of(Rule rule) {
     if (rule.may_be_wide) channels["items"].erase("minimum");
     return {{"anyOf", {schema_of<float>(rule), channels}}};
   } else if constexpr (Is<Value, Aovs>) {
-    return list_of({{"enum", shot_fields::kAovNames}});
+    const Json of_paths = {{"type", "string"}, {"pattern", R"(^[\w-]+(_\*$|(_\*)?=))"}};
+    return list_of({{"anyOf", {{{"enum", aov_names()}}, of_paths}}});
   } else if constexpr (Is<Value, std::optional<PixelRect>>) {
     Json ends = schema_of<std::array<uint32_t, 4>>(rule);
     ends["type"] = {"array", "null"};

@@ -41,15 +41,18 @@ MemoryBudget::MemoryBudget(uint64_t cap, uint32_t threads, uint64_t tls_bytes) {
 uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
                                    uint64_t image_bytes) {
   uint64_t emitters = table_lights / 2;  // The index has their geometry already.
+  emitters += shot.emitters.size();
   uint64_t skies = 0;
   for (const Light& light : shot.lights) {
     const auto* sky = std::get_if<EnvironmentLight>(&light.source);
     if (sky != nullptr && !sky->image.empty()) ++skies;
     const auto* spot = std::get_if<SpotLight>(&light.source);
     if (spot != nullptr && spot->has_shown_ball()) ++emitters;
+    if (spot != nullptr && !spot->doors.are_open()) ++emitters;
     const auto* area = std::get_if<AreaLight>(&light.source);
     emitters += area != nullptr ? emitter_count(*area) : 1;
     if (area != nullptr && !area->beam.is_even()) ++emitters;
+    emitters += 2 * light.blockers.size();
   }
   // Skies share an image, but each has a grid of its own. The first is among the three copies.
   const uint64_t grid =

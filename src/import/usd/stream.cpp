@@ -100,6 +100,7 @@ class StreamReader {
                           .is_animated = fields["is_animated"].boolean_or(false)};
     blaming(record.place(), [&] { light_shapes_.give_to(imported.shot, fields["light_shapes"]); });
     check_shot(imported.shot, record.place());
+    for (const Json& layer : fields["light_paths"].elements()) add_layer(layer, imported.shot);
     std::map<std::string, Json> files;
     for (const Json& file : fields["files"].elements()) files.emplace(file["name"].text(), file);
     std::map<std::pair<std::string, ShotFile>, std::string> stored;
@@ -114,6 +115,19 @@ class StreamReader {
 
  private:
   static constexpr size_t kMostTasks = 256;
+
+  void add_layer(const Json& layer, Shot& shot) {
+    Aovs aovs = shot.aovs;
+    const std::string item = layer["item"].text();
+    try {
+      shot.aovs.add(item);
+      check_layers(shot, "it is left out");
+    } catch (const BadInput& error) {
+      warnings_.unsupported(Unsupported::kLightPathExpressions, layer["place"].text(),
+                            error.what());
+      shot.aovs = std::move(aovs);
+    }
+  }
 
   std::string store(const Json& file, ShotFile kind, const std::string& place) {
     const IesScale scale =
@@ -142,8 +156,10 @@ class StreamReader {
     std::optional<uint64_t> light_shape;
     if (const Json number = record.fields()["light_shape"]) light_shape = number.integer();
     tasks_.run([this, light_shape, geometry = std::move(geometry), transform = *transform,
-                prototype, key, memory, place = record.place()] {
+                prototype, key, memory, place = record.place(),
+                is_animated = record.fields()["is_animated"].boolean_or(false)] {
       const MeshOutput output = [&](Mesh mesh) {
+        mesh.is_animated = is_animated;
         if (light_shape) light_shapes_.add(*light_shape, mesh, transform);
         if (prototype != nullptr && !is_black(mesh.material->parameters.emission) &&
             !mesh.material->network.facts().stores_emission)

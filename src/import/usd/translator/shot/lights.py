@@ -12,6 +12,7 @@ from composition.assets import locate_image
 from composition.blender import blender_export_of, meters_per_unit_as_placed
 from composition.prim_types import type_of
 from shading.images import light_image
+from shot.light_filters import NO_FILTERS, Filters, read_filters
 from shot.light_inputs import LightInputs
 from shot.light_motion import motion_keys, steadied
 from shot.light_refusals import refuse_what_is_lacking
@@ -21,6 +22,7 @@ from shot.linking import Link, ObjectLists
 from stream import blaming, require_finite
 
 LINKS = {"illuminates": "lightLink", "shadowed_by": "shadowLink"}
+MOST_LIGHTS = 1_000_000  # As in ../../../../shading/shot/shot.h.
 BYTES_A_LIGHT = 2048  # As Python holds it, with its text.
 TRIANGLES_A_LIGHT = 8  # These take about as much.
 LEAST_ROOM = 64 << 20
@@ -59,11 +61,13 @@ class Light:
     # Of a mesh light: the number of its triangles' shape, and its axes in the space that those are in.
     shape: int | None = None
     own_axes: numpy.ndarray | None = None
+    filters: Filters = dataclasses.field(default_factory=lambda: NO_FILTERS)
 
     @property
     def signature(self):
         """What an instance can change, by a connection or a colour space."""
-        return self.luminance, self.normalize, self.sizes, self.beam, self.keys | {"name": ""}, self.file and self.file["name"]
+        keys = self.keys | {"name": ""} | ({} if self.filters is NO_FILTERS else dataclasses.asdict(self.filters))
+        return self.luminance, self.normalize, self.sizes, self.beam, keys, self.file and self.file["name"]
 
     def for_instance(self, first, instance):
         links = {key: link.for_instance(first, instance) for key, link in self.links.items()}
@@ -117,6 +121,8 @@ def read_any_light(get: LightInputs, kind: str, is_seen_by_default: bool) -> Lig
     if light.luminance.any():
         refuse_what_is_lacking(get, visibility.casts_shadows)
         _read_beam(get, light)
+        light.filters = read_filters(get, kind)
+        light.luminance = light.luminance * light.filters.factor
     return light
 
 
@@ -173,6 +179,11 @@ def _shapes_what_is_far(get: LightInputs, light: Light) -> bool:
     return bool(light.profile or is_focused or (is_cut and get.attribute("shaping:cone:angle").HasAuthoredValue()))
 
 
+def require_few_lights(count: int) -> None:
+    if count > MOST_LIGHTS:
+        raise ValueError(f"its instances come to {count:,} lights, and the limit is {MOST_LIGHTS:,}")
+
+
 def require_room_for_lights(context, count):
     room = max(context.request.memory, LEAST_ROOM)
     if count * BYTES_A_LIGHT > room:
@@ -181,7 +192,7 @@ def require_room_for_lights(context, count):
 
 def place_lights(context, lights, objects):
     """Returns the shot's lights, the files that they name, and the shapes that mesh lights are to get."""
-    lists = {key: ObjectLists(context, objects) for key in LINKS}
+    lists = {key: ObjectLists(context, objects) for key in LINKS if any(key in light.links for light, _ in lights)}
     placed, shapes = [], []
     room = 0
     lights = [(light, steadied(light, course)) for light, course in lights]
@@ -198,6 +209,7 @@ def place_lights(context, lights, objects):
             room += len(course) + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
             require_room_for_lights(context, room)
             keys = require_finite(keys) | light.keys | motion_keys(keys, course)
+            keys |= light.filters.keys_for(keys, course)
             for key, link in light.links.items():
                 if (patterns := lists[key].patterns_for(link)) is not None:
                     keys[key] = patterns
