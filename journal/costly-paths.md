@@ -28,3 +28,18 @@ measured apart.
 The rent is a turn's worth, 1,024 visits, divided among the rays of a turn of at most 64. Ordinary paths do not pay it, since a draft's tail would then copy regions that it never uses again; that was not measured.
 
 **What is left.** The preview still comes with the end of the frame, because it needs the longest of two million paths. A preview that left out a few pixels would break the promise that a tile's samples are whole.
+
+## What the longest paths do
+
+`ferry_load_simulator --harbor 100MB --production --workers 32 --width 256 --height 144 --spp 32 regatta` shows the late preview. Its regions are small, so for these figures replicas were made 16 times as dear.
+The longest path of `regatta` made 183 hops among 9 workers, and that of `fur` 147 among 3. Three quarters of those were in walks under the skin.
+
+| Seconds; first preview. One run each | `regatta` | `fur` |
+|---|---|---|
+| As it is | 2.92; 2.66 | 3.72; 3.50 |
+| A turn of the first pass takes no later rays, and so pays the last paths' rent | 2.87; 2.26 | 3.54; 3.14 |
+| And no second turn of later rays is queued during a preview | 2.70; 2.24 | 3.53; 3.12 |
+
+Neither rule is in use: they were not run with faults, on other shots or on real machines. Replicas had probably filled their room here, so the rent could do little.
+
+A walk ignores hair, and yet visits every region whose boxes it crosses, even one that has only curves. An index that listed such regions would spare it those hops. That was not measured.

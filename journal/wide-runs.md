@@ -150,7 +150,7 @@ They ran at 2cc36bb0, in the order of the rows, after a restart. Generating took
 | `cloud` | 39.5; 22.2; 11.5 | not run | 12, 150 |
 | `fur` | 25.9; 21.8; 11.0 | not run | 12, 150 |
 
-**Only `grove` meets its aims, and no first preview comes near 2 s.** A working frame waits for [its longest paths](costly-paths.md). The two slow finals show [an open bug](bugs/long-paths-are-taken-for-lost.md). There was no time
+**Only `grove` meets its aims, and no first preview comes near 2 s.** A working frame waits for [its longest paths](costly-paths.md). The two slow finals show [a bug](bugs/long-paths-are-taken-for-lost.md). There was no time
 for the other two, whose rendering alone would take about three minutes each. Two crops of each frame were exact, except that the check of `cloud` was stopped after a minute, with no verdict.
 
 ### The store

@@ -6,6 +6,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
+- [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 
@@ -273,7 +274,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
 - [Some nests of native instances were read very slowly](particular-nests-read-slowly.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
-- [A simulated frame on tiny workers could outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
 - [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md): `client/busy-farm-starves-push`

@@ -1,6 +1,6 @@
-# A simulated frame on tiny workers could outlast the simulator's limit
+# A simulated frame on tiny workers can outlast the simulator's limit
 
-**Status:** fixed. **Kind:** slowness. **Reproductions:** `ferry_simulator --memory 512KB --seed 114`.
+**Status:** open. **Kind:** slowness. **Reproductions:** `ferry_simulator --store --seed 34`. Two causes are fixed, and with them `--memory 512KB --seed 114`.
 
 **How it showed.** The job was still advancing when its time ran out. Small changes to the roles moved seed 1235, which CI runs, to either side of its limit. Of nine rules for
 [shedding](shedding-keeps-its-window.md) about half passed, and the one in use was chosen among those.
@@ -27,3 +27,5 @@ The slowest of those sixty now takes 65% of its limit. A quarter of the inbox di
 **Test.** `worker.WorkStealer.ATinyHomeStealsNoMoreThanItsWindowHolds`, and the simulator's mixed faults.
 
 **Cost.** None that was seen. The inbox of a real worker, which has at least 48 MB, holds many turns.
+
+**What is left.** `--store --seed 34`, which has four workers of 512 KB and a mass loss, is still advancing when its 386 s are up. It has not been traced.
