@@ -6,8 +6,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
+- [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [Long paths are taken for lost, and then slow the recovery from a real loss](long-paths-are-taken-for-lost.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 
 ## Fixed: lost data
@@ -274,7 +274,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
 - [Some nests of native instances were read very slowly](particular-nests-read-slowly.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
-- [A simulated frame on tiny workers could outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
 - [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md): `client/busy-farm-starves-push`
@@ -298,6 +297,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Healthy workers with a very large library went down and up, and pushes never ended](large-library-starves-heartbeats.md)
 - [`ferry render` all but hung on a region whose masks were larger than `--memory`](large-region-read-for-every-ray.md)
 - [While losses were reported all the time, rays that were only late were traced again and again](late-rays-are-taken-for-lost.md)
+- [Long paths were taken for lost, and then slowed the recovery from a real loss](long-paths-are-taken-for-lost.md)
 - [One coordinator's bad `tokens` file shut out every client](leader-without-tokens.md): `coordinator/leader-without-tokens`
 - [A link that dropped large packets stalled frames and pushes](link-drops-large-packets.md): `promises/link-drops-large-packets`
 - [A drain never ended beside a scene whose index was lost](lost-index-blocks-drain.md)
