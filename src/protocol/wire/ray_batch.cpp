@@ -97,8 +97,8 @@ void ResultMerger::add_credit(Pixel pixel, uint32_t credit) {
 void ResultMerger::add_to(Pixel pixel, auto add) {
   const ScopedActivity doing(Activity::kFilm);
   const uint16_t place = touch(pixel);
-  const auto spanned = static_cast<uint8_t>(add(&sums_[size_t{place} * layout_.channel_count()]));
-  channels_[place] = max(channels_[place], spanned);
+  const uint32_t spanned = add(&sums_[size_t{place} * layout_.channel_count()]);
+  channels_[place] = max(channels_[place], static_cast<uint8_t>(min(spanned, kAllSums)));
 }
 
 void ResultMerger::add_light(Pixel pixel, const Contribution& light) {

@@ -115,6 +115,26 @@ TEST(ResultMerger, ClampsAWholeSampleItselfInEveryGroup) {
   EXPECT_EQ((Rgb{values[0], values[1], values[2]}), (Rgb{2, 1, 0}));
 }
 
+TEST(ResultMerger, KeepsTheLastSumsOfTheLargestFilm) {
+  Shot shot{.aovs = {.albedo = true,
+                     .normal = true,
+                     .depth = true,
+                     .light_groups = true,
+                     .position = true,
+                     .motion = true}};
+  for (size_t i = 1; i < LightGroups::kMost; ++i)
+    shot.lights.push_back({.group = std::to_string(i)});
+  for (size_t i = 0; i < PathAutomaton::kMostLayers; ++i) shot.aovs.add(std::to_string(i) + "=CDL");
+  const FilmLayout layout(shot);
+  ASSERT_EQ(layout.channel_count(), FilmLayout::kMaxChannels);
+  ResultMerger merger(shot);
+  merger.add_credit({}, kWholeCredit);
+  merger.add_light({}, {Rgb::gray(1), LightGroups::kMost - 1});
+  TileSums sums({0, 0, 1, 1}, layout.channel_count());
+  add_results(take(merger), 0, sums);
+  EXPECT_TRUE(sums.sums().back() == to_sum(1));
+}
+
 TEST(ResultMerger, DarkRaysCostNothingButTheirCredit) {
   ResultMerger merger({});
   for (uint16_t x = 0; x < 32; ++x) {
