@@ -210,10 +210,10 @@ PerLane<PathStates> Vertices::states_after(Mask lanes, const BsdfSamples& sample
   return states;
 }
 
-// Takes out of `value` the lobes that each light does not light. Returns the lanes in which no ray
-// from the BSDF can find the light.
+// Takes out of `value` the lobes that each light does not light, and out of `diffuses` the lanes
+// whose diffuse lobe is one. Returns the lanes in which no ray from the BSDF can find the light.
 Mask Vertices::keep_lit_lobes(const PerLane<LightOrigin>& origins, const WideVec3& wi,
-                              WideRgb& value) const {
+                              WideRgb& value, Mask& diffuses) const {
   const auto is_only_sampled = [&](int lane) { return origins[lane].traits.is_only_sampled(); };
   if (!frame_.has_unshaded_lights && !any(gather(is_only_sampled))) return false;
   const ObjectRules& rules = frame_.objects;
@@ -227,8 +227,7 @@ Mask Vertices::keep_lit_lobes(const PerLane<LightOrigin>& origins, const WideVec
     return origins[lane].traits.visible_in_reflections &&
            shows(lane, Sight::kReflection, Sight::kRefraction);
   });
-  const Mask diffuses =
-      gather([&](int lane) { return shows(lane, Sight::kDiffuse, Sight::kTranslucency); });
+  diffuses = gather([&](int lane) { return shows(lane, Sight::kDiffuse, Sight::kTranslucency); });
   if (any(!glints || !diffuses)) {
     const WideRgb diffuse = bsdf_.evaluate_diffuse(wi);
     value = select(glints, value, diffuse);
@@ -285,7 +284,8 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   const Mask lit = light.pdf > 0 && (agree || lifted);
 
   BsdfValues bsdf = bsdf_.evaluate(wi);
-  const Mask only_sampled = keep_lit_lobes(origins, wi, bsdf.value);
+  Mask diffuses = true;
+  const Mask only_sampled = keep_lit_lobes(origins, wi, bsdf.value, diffuses);
   // Rounded as the ray's record would round it, so that the two weights add up to one.
   const Mask has_no_rival = light.is_delta || lifted || only_sampled;
   Floats weight = select(has_no_rival, 1, mis_weight(light.pdf, ShortFloat::rounded(bsdf.pdf)));
@@ -307,8 +307,9 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   const Mask moved = (wi.z < 0 || lifted || retreats) && light.distance < kInfinity;
   std::optional<PerLane<PathStates>> states;
   if (frame_.film.paths()) {
-    states = states_toward(lit, wi, 0,
-                           [&] { return bsdf_.evaluate_diffuse(wi) / (bsdf.value / on_diffuse); });
+    states = states_toward(lit, wi, 0, [&] {
+      return select(diffuses, bsdf_.evaluate_diffuse(wi), WideRgb{}) / (bsdf.value / on_diffuse);
+    });
   }
   uint32_t lacking = 0;
   for (const int lane : lit && !is_black(arriving)) {

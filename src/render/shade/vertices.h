@@ -43,8 +43,8 @@ class Vertices {
   SolidStack solids_toward(int lane, float height) const;
   bool heads_inside(int lane, float height) const;
   bool is_counted_through(int lane, float height, const LightTraits& light) const;
-  Mask keep_lit_lobes(const PerLane<LightOrigin>& origins, const WideVec3& wi,
-                      WideRgb& value) const;
+  Mask keep_lit_lobes(const PerLane<LightOrigin>& origins, const WideVec3& wi, WideRgb& value,
+                      Mask& diffuses) const;
   Mask choose_diffuse(const BsdfSamples& sample, WideRgb& carried) const;
   CountedLights counted_through(int lane) const;
   CountedLights counted_toward(int lane, float height, bool is_spread) const;

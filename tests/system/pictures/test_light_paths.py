@@ -74,6 +74,15 @@ class ClosedForms(MadeSceneTest):
         assert_array_equal(layer(image, "rest"), layer(image, "direct_default"))
         assert_array_equal(image.rgb, self.render(floor, **shot).rgb)
 
+    def test_the_glint_of_a_glow_that_diffuse_rays_cannot_see_is_not_diffuse(self):
+        scene = Gltf().add(square(), plastic((0.8, 0.8, 0.8), 0.4), scale(2))
+        scene.add(square().inside_out(), lambert(0, 9) | {"name": "panel"}, translate(0, 4, 0))
+        shown, hidden = (
+            self.means(scene, ["CDO", "CGO"], **ABOVE, objects=[{"name": "panel", "visible_in_diffuse": is_seen}])
+            for is_seen in (True, False)
+        )
+        assert_allclose(hidden, shown * [[0], [1]], rtol=0.02)
+
     def test_partitions_add_up_to_a_beauty_that_has_not_changed(self):
         scene = still_life(plastic((0.7, 0.2, 0.1), 0.3)).add(ball(), glass(0.2), translate(0, 1, 3) @ scale(0.4))
         lights = [*LIGHTS, {"type": "distant", "irradiance": 1, "casts_shadows": False}, SKY | {"specular": 2}]
