@@ -93,7 +93,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 118 + sizeof(WalkState));
+  expect_round_trip(full, {}, 0, 124 + sizeof(WalkState));
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
@@ -121,7 +121,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   const auto full = with_random_fields<ShadowRay>(2);
-  expect_round_trip(full, 6, 82);
+  expect_round_trip(full, 6, 88);
   ShadowRay shadow{.ray = {full.ray.origin, full.ray.direction},
                    .key = full.key,
                    .distance = kInfinity,
