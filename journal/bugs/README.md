@@ -55,6 +55,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
 - [The glint of a glow that was hidden from diffuse rays went to the diffuse layers](hidden-glow-glints-as-diffuse.md)
 - [A film of 256 sums lost light on a farm](largest-film-loses-light.md)
 - [Nested instances in a map's coordinates were misplaced, and vanished if they turned](far-nest-is-misplaced.md)

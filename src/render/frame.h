@@ -52,6 +52,12 @@ struct Frame {
   }
   float time_for_camera(RayKey key) const { return camera.moves() ? time_of(key) : 0; }
   float time_for_lights(RayKey key) const { return lights.move() ? time_of(key) : 0; }
+  // Whether a ray that goes straight on must know where it last scattered. It must if it competes
+  // with light sampling, or if a light's blockers may lie on the way from there.
+  bool needs_last_vertex(const PathRay& path) const {
+    return path.kind() == RayKind::kSpread ||
+           (lights.has_blockers() && path.role == PathRay::Role::kPath && path.scatterings() > 0);
+  }
   // The point where a path last scattered, as light sampling saw it.
   Receiver receiver_of(const PathRay& path) const {
     Receiver receiver = path.receiver();

@@ -105,7 +105,7 @@ struct PathRay {
   PathStates states;
   SolidStack solids;  // Those that it is inside.
   CountedLights counted_lights;
-  // How far behind its origin it last scattered, if it competes with light sampling. Or else
+  // How far behind its origin it last scattered, if `Frame::needs_last_vertex`. Or else
   // how far behind it left the camera.
   float behind = 0;
   Retrace retrace;

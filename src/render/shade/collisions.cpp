@@ -136,7 +136,7 @@ void Collisions::cross(int lane, Throughput throughput) const {
   next.throughput = throughput;
   next.cone_width = ShortFloat(packet_.cone_width[lane]);
   ++next.crossings;
-  if (path.kind() != RayKind::kSpecular) next.behind += packet_.distance[lane];
+  if (path.bounce == 0 || frame_.needs_last_vertex(path)) next.behind += packet_.distance[lane];
 }
 
 }  // namespace ferry

@@ -21,7 +21,8 @@ Contribution light_of_retraced(const Frame& frame, const PathRay& path) {
           frame.clamp.mark(path.key.sample, label.is_indirect)};
 }
 
-PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput) {
+PathRay beyond_pane(const Frame& frame, const PathRay& path, const Ray& ray,
+                    Throughput throughput) {
   const float step =
       dot(ray.origin - path.ray.origin - (ray.excess - path.ray.excess), ray.direction);
   PathRay next = path;
@@ -31,7 +32,7 @@ PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput) 
   ++next.bounce;
   ++next.panes;
   if (path.role == PathRay::Role::kRetrace) next.retrace.distance -= step;
-  if (path.kind() == RayKind::kSpread) next.behind += step;
+  if (frame.needs_last_vertex(path)) next.behind += step;
   return next;
 }
 

@@ -22,6 +22,6 @@ PathRay retrace(const ShadowRay& shadow);
 Contribution light_of_retraced(const Frame& frame, const PathRay& path);
 
 // The same path beyond a pane. `ray` leaves the pane's far side.
-PathRay beyond_pane(const PathRay& path, const Ray& ray, Throughput throughput);
+PathRay beyond_pane(const Frame& frame, const PathRay& path, const Ray& ray, Throughput throughput);
 
 }  // namespace ferry

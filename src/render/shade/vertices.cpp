@@ -428,7 +428,7 @@ void Vertices::cross_pane(int lane, Throughput throughput, bool is_charged) cons
   const PathRay& path = *packet_.paths[lane];
   if (!path.has_room_to_count()) return;
   const Ray ray = in_lane(spawn(packet_.ray.direction), lane);
-  PathRay& next = packet_.result(lane).next.emplace(beyond_pane(path, ray, throughput));
+  PathRay& next = packet_.result(lane).next.emplace(beyond_pane(frame_, path, ray, throughput));
   if (is_charged) ++next.charged_panes;
   if (path.role == PathRay::Role::kPath && path.kind() != RayKind::kSpread &&
       packet_.landings[lane]->hit.kind != Hit::Kind::kClearLight)

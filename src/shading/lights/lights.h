@@ -92,6 +92,7 @@ class Lights {
                            RayKind kind = RayKind::kSpread) const;
   // Whether any light has a `diffuse` or a `specular`. Only samples for fog have those applied.
   bool has_lobe_factors() const { return has_lobe_factors_; }
+  bool has_blockers() const { return !filters_->empty(); }
   LightTraits traits_of(uint32_t emitter) const;
   // Null unless it belongs to a light of the shot that moves.
   const LightCourse* course_of(uint32_t emitter) const;

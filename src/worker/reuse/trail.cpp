@@ -9,7 +9,8 @@ namespace ferry {
 uint64_t terms_of_trails(const Frame& frame) {
   uint64_t terms =
       hash_of(std::bit_cast<uint64_t>(double{frame.grid.spacing}),
-              uint64_t{frame.lights.has_lobe_factors()}, uint64_t{frame.has_unshaded_lights});
+              uint64_t{frame.lights.has_lobe_factors()}, uint64_t{frame.has_unshaded_lights},
+              uint64_t{frame.lights.has_blockers()});
   const LinkSets receivers(frame.shot.lights, &Light::illuminates);
   for (const ObjectPatterns* list : receivers.lists()) {
     terms = hash_of(terms, list->size());

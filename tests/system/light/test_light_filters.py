@@ -5,6 +5,7 @@ import numpy
 from farm import SharedFarmTest
 from made_scenes import Gltf, camera, lambert, metal, moved, rotate, scale, square, translate
 from test_direct_light import LAMP, FloorTest, floor_points, from_point
+from test_passes import pane
 
 X, _, Z = numpy.moveaxis(floor_points(), -1, 0)
 SPOT = {"type": "spot", "position": LAMP, "intensity": 7, "inner_angle": 80, "outer_angle": 80}
@@ -56,6 +57,14 @@ class BarnDoors(FloorTest):
 
 
 class Blockers(FloorTest):
+    def test_a_card_dims_what_a_mirror_sees_through_a_window(self):
+        scene = Gltf().add(square(), metal(0), scale(2)).add(square(), pane(), translate(0, 0.8, 0) @ scale(9))
+        view = {"camera": camera((0, 0.5, 0), (0, 0, 0), (0, 0, -1), orthographic_height=1), "resolution": (8, 8), "spp": 4}
+        card = LEVEL | {"shape": "card", "size": [9, 9, 0], "tint": 0.25}
+        for light in (SKY, PANEL):
+            plain, dimmed = (self.render(scene, **view, lights=[light | {"blockers": cards}]).rgb.mean() for cards in ([], [card]))
+            self.assertAlmostEqual(dimmed / plain, 0.25, places=5)
+
     def test_a_box_dims_what_is_in_it_whatever_the_light(self):
         box = {"center": [0.2, 0.1, 0], "size": [0.5, 1, 0.2], "radius": 0.1, "edge": 0.4, "rotation": [0, 30, 0]}
         box |= {"density": 0.8, "tint": [0, 0.25, 0]}
