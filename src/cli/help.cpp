@@ -89,6 +89,20 @@ class HelpFormatter final : public CLI::Formatter {
     return text;
   }
 
+  // Nor does it break a long list of choices.
+  std::string make_option_opts(const CLI::Option* option) const override {
+    std::string text = Formatter::make_option_opts(option);
+    const std::string margin = '\n' + std::string(make_option_name(option, false).size() + 3, ' ');
+    const size_t width = kHelpColumns - margin.size();
+    for (size_t start = 0; text.size() - start > width;) {
+      const size_t end = text.rfind('|', start + width - 1);
+      if (end == std::string::npos || end < start) break;
+      text.insert(end + 1, margin);
+      start = end + 1 + margin.size();
+    }
+    return text;
+  }
+
   std::string make_footer(const CLI::App* command) const override {
     if (command->get_parent() == nullptr) return kOverview;
     std::string text = Formatter::make_footer(command);
