@@ -199,7 +199,12 @@ Shot beamed(Shot shot, const std::string& sky, const std::string& ies_profile) {
                            .focus = 2,
                            .focus_tint = kDim}},
       {.source = DistantLight{{0, 1, 0.2}, kDim, 250}, .specular = 0.5f},
+      {.source = AreaLight{MeshShape{{{-3, 3, -2}, {3, 3, -2}, {0, 3, 3}}, {{0, 1, 2}}}, kWarm}},
   };
+  for (Light& light : shot.lights) {
+    if (auto* area = std::get_if<AreaLight>(&light.source))
+      area->beam.doors = {{70, 30, 60, 80}, {20, 25, 30, 10}};
+  }
   shot.fog = {.density = 0.02};
   return shot;
 }
