@@ -19,6 +19,7 @@ import OpenImageIO
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "system"))
 from made_scenes import Gltf, ball, camera, cube, glass, lambert, metal, moved, rotate, scale, square, translate
+from parade import parade
 
 Json = dict[str, Any]
 Matrix = numpy.typing.NDArray[numpy.float64]
@@ -197,6 +198,8 @@ class Maker:
         self.record("empty", "default")
         self.bake_texts("poster", ".usda", poster=POSTER)
         self.record("poster", "daylight", daylight(translate(0, 0, 0)))
+        self.bake_texts("parade", ".usda", parade=parade(self.sources))
+        self.record("parade", "daylight", daylight(translate(0, 0, 4)))
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-"""All that a local farm has stored, as one archive: its workers' disks, and every key of its etcd."""
+"""All that a local farm has stored, as one archive: its workers' disks, its store, and every key of its etcd."""
 
 import base64
 import io
@@ -13,6 +13,12 @@ from test_etcd_members import ask, encode, option
 
 EVERY_KEY = {"key": encode(b"\0"), "range_end": encode(b"\0")}
 RECORDS = "etcd.json"
+STORE = "store"
+
+
+def store_beside(folder):
+    """Where the farm in that folder must have its store, if it has one. Records state the length of the path."""
+    return pathlib.Path(str(folder.with_name(STORE)).ljust(200, "_"))
 
 
 def stop_nodes(farm):
@@ -40,6 +46,7 @@ def addresses_of(farm):
         *(option(node, "--listen") for node in coordinators + farm.processes("worker")),
         *(option(node, "--http") for node in coordinators),
         *(f"127.0.0.1:{option(node, '--gateway-port')}" for node in coordinators),
+        *([option(coordinators[0], "--store")] if "--store" in coordinators[0]["command"] else []),
     ]
 
 
@@ -53,6 +60,8 @@ def store(farm, archive):
         tar.addfile(entry, io.BytesIO(text))
         for worker in farm.processes("worker"):
             tar.add(worker["data_dir"], worker["name"])
+        if store_beside(farm.folder).exists():
+            tar.add(store_beside(farm.folder), STORE)
 
 
 def restore(farm, archive):
@@ -61,6 +70,9 @@ def restore(farm, archive):
     for worker in farm.processes("worker"):
         shutil.rmtree(worker["data_dir"])
     shutil.unpack_archive(archive, farm.folder)
+    if store_beside(farm.folder).exists():
+        shutil.rmtree(store_beside(farm.folder))
+        (farm.folder / STORE).rename(store_beside(farm.folder))
     stored = json.loads(pathlib.Path(farm.folder, RECORDS).read_text())
     moves = dict(zip(stored["addresses"], addresses_of(farm), strict=True))
     assert all(len(old) == len(new) for old, new in moves.items()), "records state their lengths"
