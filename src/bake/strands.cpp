@@ -13,10 +13,16 @@ uint64_t Strands::bytes() const {
 }
 
 uint64_t Strands::hash() const {
-  const auto with = [&](const auto&... arrays) {
-    return hash_of(form, are_loops, v_runs_across, keys, hash_bytes(bytes_of(arrays))...);
+  const auto hash_one = [](const auto& member) {
+    if constexpr (std::ranges::range<decltype(member)>) {
+      return hash_bytes(bytes_of(member));
+    } else {
+      return static_cast<uint64_t>(member);
+    }
   };
-  return with(counts, points, across, uvs, second_uvs);
+  const auto with = [&](const auto&... members) { return hash_of(hash_one(members)...); };
+  const auto& [a, b, c, d, e, f, g, h, i] = *this;  // So that a new member stops the build.
+  return with(a, b, c, d, e, f, g, h, i);
 }
 
 const char* Strands::flaw() const {

@@ -71,8 +71,9 @@ TexelImage decode_picture(const ByteSource& file, TexelFormat wide_format) {
 
 ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use) {
   const ImageHeader header = probe_image(file);
+  const auto& [kind, srgb, channel, srgb_alpha] = use;
   const ImageLoader load([file, use] { return decode_image(file, use); },
-                         file.stamp().with(hash_of(use.kind, use.srgb, use.channel)));
+                         file.stamp().with(hash_of(kind, srgb, channel, srgb_alpha)));
   return {key, file.name(), header.memory, load, uint64_t{header.width} * header.height};
 }
 

@@ -17,7 +17,10 @@ constexpr size_t kWindowSize = 4 * InputStream::kMaxPeek;
 }  // namespace
 
 InputStream::InputStream(const std::filesystem::path& path, Stamp stamp)
-    : name_(path.string()), stamp_(stamp), file_(nullptr, gzclose), window_(new char[kWindowSize]) {
+    : name_(path.string()),
+      stamp_(stamp ? stamp : Stamp::of_file(path)),
+      file_(nullptr, gzclose),
+      window_(new char[kWindowSize]) {
   std::error_code error;
   if (!std::filesystem::is_regular_file(path, error)) {
     throw BadInput("{}: cannot open: {}", name_, error ? error.message() : "it is not a file");

@@ -13,8 +13,8 @@ struct gzFile_s;
 namespace ferry {
 
 // A file, gzipped or not, read from front to back through a window of fixed size. Throws BadInput,
-// naming the file, if it is missing or its compression is damaged, or it has lost the stamp that
-// was given.
+// naming the file, if it is missing or its compression is damaged, or it has changed since it was
+// opened, or since the stamp that was given.
 class InputStream {
  public:
   static constexpr size_t kMaxPeek = 1 << 16;

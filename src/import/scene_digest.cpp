@@ -15,37 +15,46 @@ uint64_t hash_records(const std::vector<T>& records) {
   return hash_bytes(bytes_of(records));
 }
 
+// Each of these binds every member of its record, so that a new one stops the build.
+
+uint64_t hash_voxels(const Voxels& voxels) {
+  const auto& [look, bricks] = voxels;
+  return bricks.empty() ? 0 : hash_of(hash_record(look), hash_records(bricks));
+}
+
+// No sink reads `primvars`, and `is_animated` only decides how the blobs are cut.
+uint64_t hash_mesh(const Mesh& mesh) {
+  const auto& [id, first_index, material, positions, normals, uvs, triangles, object, second_uvs,
+               strands, later_keys, voxels, primvars, is_animated] = mesh;
+  uint64_t hash = hash_of(id, first_index, hash_material(*material), hash_text(material->name),
+                          hash_records(positions), hash_records(normals), hash_records(uvs),
+                          hash_records(triangles), hash_text(object), hash_records(second_uvs),
+                          strands.hash(), hash_voxels(voxels));
+  for (const auto& [later_positions, later_normals] : later_keys)
+    hash = hash_of(hash, hash_records(later_positions), hash_records(later_normals));
+  return hash;
+}
+
 }  // namespace
 
 // These hashes name prototypes, so what a scene does not use must not change them.
 uint64_t hash_material(const Material& material) {
-  const uint64_t hash = material.network.hash(
-      hash_of(hash_record(material.parameters), hash_records(material.bindings)));
-  if (material.maths.empty() && material.extras == SurfaceExtras{}) return hash;
-  return hash_of(hash, hash_records(material.maths), hash_record(material.extras));
+  const auto& [name, parameters, bindings, maths, extras, network] = material;
+  const uint64_t hash = network.hash(hash_of(hash_record(parameters), hash_records(bindings)));
+  if (maths.empty() && extras == SurfaceExtras{}) return hash;
+  return hash_of(hash, hash_records(maths), hash_record(extras));
 }
 
 void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                            const std::string& place) {
-  const uint64_t hash =
-      hash_of(mesh.first_index, prototype, hash_record(transform), hash_material(*mesh.material),
-              hash_text(mesh.object), hash_records(mesh.positions), hash_records(mesh.normals),
-              hash_records(mesh.uvs), hash_records(mesh.triangles));
-  sum_ += mesh.second_uvs.empty() ? hash : hash_of(hash, hash_records(mesh.second_uvs));
-  if (!mesh.strands.empty()) sum_ += hash_of(hash, mesh.strands.hash());
-  for (uint64_t number = 0; const MeshKey& key : mesh.later_keys)
-    sum_ += hash_of(hash, ++number, hash_records(key.positions), hash_records(key.normals));
-  for (const Brick& brick : mesh.voxels.bricks) {
-    sum_ += hash_of(hash, hash_bytes(bytes_of(std::span(&brick, 1))),
-                    hash_bytes(bytes_of(std::span<const VolumeLook>(&mesh.voxels.look, 1))));
-  }
+  sum_ += hash_of(hash_mesh(mesh), hash_record(transform), prototype);
   if (mode_ == Mode::kPassEverything)
     behind_.add_mesh(std::move(mesh), transform, prototype, place);
 }
 
 void SceneDigest::add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                                const std::string& place, std::string_view object, AssetKey nest) {
-  sum_ += hash_of(id ^ nest, prototype, hash_record(to_world.start()));
+  sum_ += hash_of(id, nest, instance_id(prototype, to_world, object));
   if (mode_ == Mode::kPassEverything)
     behind_.add_instance(id, prototype, to_world, place, object, nest);
 }

@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "import/byte_source.h"
+#include "import/input_stream.h"
 #include "import/ply.h"
 #include "support/temporary_folder.h"
 
@@ -48,6 +49,12 @@ TEST_F(ChangedFile, ALinkThatMovesGivesNoBytesOfTheOtherFile) {
   EXPECT_THROW(held.read(0, 4), BadInput);
   EXPECT_NO_THROW(source.read(0, 4));
   EXPECT_NO_THROW(read_ply(link, folder / "", stamp));
+}
+
+TEST_F(ChangedFile, AStreamWithNoStampStillSeesASave) {
+  InputStream stream(link);
+  write("one", 3);
+  EXPECT_THROW(stream.peek(1), BadInput);
 }
 
 TEST_F(ChangedFile, AnEditOfAnOpenFileIsSeenThoughItKeepsTheSizeAndTime) {

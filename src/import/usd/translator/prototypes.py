@@ -200,7 +200,7 @@ class SceneWriter:
     def _volume_of(self, prim, scope):
         records = list(Volume(self._context, self._primvars, prim, scope).records(self._looks.binding_of(prim)[0]))
         # The key seeds the volume's noise, so it must not depend on the folder that the files are in.
-        key = digest("volume", [{**record, "grids": [(grid["name"], grid["grid"]) for grid in record["grids"]]} for record in records])
+        key = digest("volume", list(map(_with_grids_by_name, records)))
         if key not in self._prototypes:
             self._prototypes[key] = Space(key, has_geometry=bool(records))
             for record in records:
@@ -479,6 +479,15 @@ class SceneWriter:
 def _given(scope, prototype: Sdf.Path, primvars: dict):
     """The scope within a prototype to which its instance gives those primvars."""
     return dataclasses.replace(scope, instance_primvars=scope.instance_primvars | {name: (prototype, one) for name, one in primvars.items()})
+
+
+def _with_grids_by_name(value: object) -> object:
+    """Leaves out where each grid of a volume's record is stored."""
+    if isinstance(value, list):
+        return list(map(_with_grids_by_name, value))
+    if not isinstance(value, dict):
+        return value
+    return (value["name"], value["grid"]) if "path" in value else {key: _with_grids_by_name(inner) for key, inner in value.items()}
 
 
 def _within(path: Sdf.Path, root: Sdf.Path) -> str:

@@ -46,7 +46,7 @@ def translate(request, stream):
     if stage.is_animated:
         shot |= framing.shutter_keys()
     stage.report_complaints("/")
-    stage.check_packages()
+    stage.check_files()
     stage.variants.check_all_were_found()
     stream.write(
         "shot",

@@ -9,6 +9,7 @@ from xml.etree import ElementTree
 import numpy
 from pxr import Ar, Sdf, Tf, UsdGeom
 
+from composition.changes import require_unchanged
 from composition.materialx_xml import parse_document
 from shading.definitions import FIRST_STANDARD_SURFACE, INPUTS_OF_SURFACES
 from stream import StageError
@@ -46,6 +47,11 @@ class MaterialXLayers:
 
     def __init__(self):
         self._layers = {}
+        self._files: dict[str, str] = {}  # By the identifiers of their layers, which differ in each process.
+
+    def file_of(self, layer: Sdf.Layer) -> str:
+        """It is empty for a layer that stands for none."""
+        return self._files.get(layer.identifier, "")
 
     def stand_in_for_files(self, stage):
         meters_per_unit = UsdGeom.GetStageMetersPerUnit(stage) if UsdGeom.StageHasAuthoredMetersPerUnit(stage) else 1
@@ -66,12 +72,13 @@ class MaterialXLayers:
             return
         if path not in self._layers:
             self._layers[path] = convert(path, meters_per_unit)
+            self._files[self._layers[path].identifier] = path
         user.UpdateCompositionAssetDependency(name, self._layers[path].identifier)
 
 
 def convert(path, meters_per_unit):
     """The layer has each material at /MaterialX/Materials/NAME, as USD's own plug-in would."""
-    layer = Sdf.Layer.CreateAnonymous(os.path.basename(path) + ".usda")
+    layer = Sdf.Layer.CreateAnonymous(os.path.basename(Ar.SplitPackageRelativePathInner(path)[1] or path) + ".usda")
     root = Sdf.PrimSpec(layer, "MaterialX", Sdf.SpecifierDef)
     layer.defaultPrim = root.name
     materials = Sdf.PrimSpec(root, "Materials", Sdf.SpecifierDef)
@@ -105,6 +112,7 @@ def read_elements(path, depth=0):
     if not asset or depth > DEEPEST_INCLUDE:
         raise ValueError(f"cannot include {path}")
     document = parse_document(bytes(asset.Read(asset.GetSize(), 0)))
+    require_unchanged(path)
 
     def beside(name):
         package, inner = Ar.SplitPackageRelativePathInner(path)

@@ -3,8 +3,9 @@
 import os
 import re
 
-from pxr import Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
+from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
+from composition.changes import require_unchanged
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
 from composition.names import Names
@@ -82,7 +83,7 @@ class Stage:
         with blaming("cannot be opened"):
             self.usd = Usd.Stage.Open(os.path.abspath(request.file), Usd.Stage.LoadNone)
         self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)
-        self.check_packages()
+        self.check_files()
         self._settle([Sdf.Path.absoluteRootPath])
         self.memory.give_back_what_is_free()
 
@@ -155,7 +156,7 @@ class Stage:
         above = set(in_use.GetParentPath().GetPrefixes())
         paths = [path for path in self._finished if path not in self._needed and path not in above]
         self.report_complaints(in_use)
-        self.check_packages()
+        self.check_files()
         self._unload(paths)
         self._finished.clear()
         self._batch_size = max(self._batch_size // 4, SMALLEST_BATCH)
@@ -169,16 +170,18 @@ class Stage:
                 self._complainers.add(complaint.sourceFunction)
                 self._stream.warn(place, f"USD says: {_text_of(complaint)}")
 
-    def check_packages(self):
+    def check_files(self):
         """Of the layers that are loaded."""
-        for path in sorted(layer.realPath for layer in self.usd.GetUsedLayers()):
+        for path in sorted(layer.realPath for layer in self.usd.GetUsedLayers() if not layer.anonymous):
+            require_unchanged(path)
             self.packages.require_whole(path)
 
     def name_of_layer(self, layer):
         if layer == self.usd.GetRootLayer():
             return ""
-        label = os.path.basename(layer.GetDisplayName() if layer.anonymous else layer.identifier)
-        return self.names.of(layer.identifier, f"{label} {layer.defaultPrim}")
+        file = self._materialx.file_of(layer) if layer.anonymous else layer.identifier
+        label = layer.GetDisplayName() if layer.anonymous else Ar.SplitPackageRelativePathInner(file)[1] or file
+        return self.names.of(file, f"{os.path.basename(label)} {layer.defaultPrim}")
 
     def _look_at_times(self, prim):
         """USD's own functions read many attributes, so every one that a prim has counts."""

@@ -59,7 +59,7 @@ class Assistant:
             for inner in traversal.under(context.stage.usd.GetPrimAtPath(stop.path), found[1]) if goes_under else ():
                 self._add(*inner)
         context.stage.report_complaints(stretch[-1].path)
-        context.stage.check_packages()
+        context.stage.check_files()
         turns = self._turns if context.stream.troubles == self._troubles_handed_back else None
         return Report(turns, context.stage.names.claims, context.stage.variants.offered(), context.stage.is_animated, context.has_lighting, context.uses_shutter)
 

@@ -1,0 +1,43 @@
+"""Files that change while a stage is read.
+
+USD opens a file by itself, in any of the translator's processes, and again when a payload is loaded again. So no
+reading can be stamped beforehand. But if no file has changed since the translator began, all readings agree.
+"""
+
+import functools
+import os
+import time
+
+from pxr import Ar
+
+from stream import StageError
+
+TICK = 10_000_000  # In nanoseconds. A file's times may be so far behind the clock.
+BEGAN = time.time_ns() - TICK
+
+_first_seen: dict[str, tuple[int, int]] = {}
+
+
+def require_unchanged(path: str) -> None:
+    """Call it after reading. It covers the package that holds the file, and the links on the way to it."""
+    file, _ = Ar.SplitPackageRelativePathOuter(path)
+    if _has_changed(file, follows=True) or any(_has_changed(link, follows=False) for link in _links_to(file)):
+        raise StageError(f"{file}: changed while it was being read")
+
+
+def _has_changed(path: str, follows: bool) -> bool:
+    try:
+        status = os.stat(path, follow_symlinks=follows)
+    except OSError:
+        return True
+    key, stamp = f"{follows} {path}", (status.st_ino, status.st_ctime_ns)
+    # A time in the future is that of a file server whose clock is ahead, and tells nothing.
+    if key not in _first_seen and BEGAN <= status.st_ctime_ns <= time.time_ns():
+        return True
+    return _first_seen.setdefault(key, stamp) != stamp
+
+
+@functools.cache
+def _links_to(path: str) -> tuple[str, ...]:
+    folder = os.path.dirname(path)
+    return (_links_to(folder) if folder != path else ()) + ((path,) if os.path.islink(path) else ())
