@@ -12,6 +12,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [`remove NAME --images` deleted the image of someone who had submitted a file](removal-takes-a-files-image.md): `promises/removal_takes_a_submitted_files_image`
+- [A backup succeeded with none of its scenes in the store](backup-of-what-the-store-lacks.md)
 - [A job was acknowledged with its shot in one failure domain, if the other was lost during the submit](domain-lost-during-a-submit.md)
 - [For 10 s after a store's folder was unmounted, objects went to the bare mount point](bare-mount-point-takes-objects.md)
 - [A worker that had yet to hear a leader ignored its notice](notice-before-a-leader.md)
@@ -55,6 +57,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [`ferry bake a.usda b.usda` gave the second file the first's bindings](two-stages-swap-materials.md): `render/bake_of_two_stages_swaps_materials`
+- [Commands around the store said or did the wrong thing](store-commands-that-misled.md)
+- [A USD stage baked to another scene for each number of cores](stage-depends-on-cores.md): `client/stage_depends_on_cores`
+- [One artist's `shutter` changed what a pushed name meant](shutter-moves-name.md): `client/shots_shutter_moves_pushed_name`
+- [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md): `public/moving_smoke_depends_on_its_folder`
+- [A push mixed two versions of a USD payload](push-mixes-versions.md): `client/push_mixes_versions_of_a_payload`
+- [A name's new scene was rendered with its removed scene's camera and lights](new-scene-gets-removed-shot.md): `promises/new_scene_gets_the_removed_scenes_shot`
+- [A push was acknowledged and not made, if another had used its `change_key`](change-keys-are-shared.md): `coordinator/change_keys_are_shared`
 - [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
 - [The glint of a glow that was hidden from diffuse rays went to the diffuse layers](hidden-glow-glints-as-diffuse.md)
 - [A film of 256 sums lost light on a farm](largest-film-loses-light.md)
@@ -234,6 +244,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: security
 
+- [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md): `coordinator/unfinished_submits_swell_leader`
 - [An artist could take more than their share of the disks in three ways](artists-share-has-gaps.md)
 - [One artist could fill small disks for good through the cache of summaries](bake-cache-fills-disks.md)
 - [An artist could forge another's blob](forged-blob.md): `security/forged-blob`
@@ -273,6 +284,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: hangs
 
+- [A backup kept a full store full](backup-keeps-a-full-store-full.md)
 - [A large network took minutes to read](large-networks-read-slowly.md)
 - [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
 - [Some nests of native instances were read very slowly](particular-nests-read-slowly.md)

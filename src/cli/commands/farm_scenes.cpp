@@ -31,9 +31,10 @@ std::string full_path_of(const PushOrder& order) {
 // Farms keep a hash of this with each name, so its form must stay. What is allowed is no part of
 // it.
 std::string describe(const ImportOptions& import) {
-  return fmt::format("{}\n{}\n{}\n{}\n{}\nfalse", import.frame ? fmt::to_string(*import.frame) : "",
-                     fmt::join(import.variants, "\n"), import.camera, import.animation,
-                     import.frames_per_second);
+  const auto& [frame, shutter, variants, camera, animation, frames_per_second, allowed] = import;
+  return fmt::format("{}\n{}\n{}\n{}\n{}\nfalse{}", frame ? fmt::to_string(*frame) : "",
+                     fmt::join(variants, "\n"), camera, animation, frames_per_second,
+                     shutter ? fmt::format("\n{}", *shutter) : "");
 }
 
 // A file that is read with other options is another source. A folder is the same at every frame.
@@ -79,23 +80,10 @@ void check_unambiguous(FarmClient& farm, const PushOrder& order) {
       text, other->id());
 }
 
-bool is_another_artists(const pb::FarmInfo& farm, const pb::SceneInfo& scene) {
-  return !farm.caller().empty() && scene.name().find('/') != std::string::npos &&
-         !scene.name().starts_with(farm.caller() + "/");
-}
-
-// A job needs no push if the farm holds its scene, unless the name means another, or the scene is
-// another artist's, who could then remove it. The result has the name in full, among its `names`
-// even if the farm has yet to give it.
+// A job needs no push if the name means its scene already. The result has the name in full.
 std::optional<pb::SceneInfo> find_held(const pb::FarmInfo& farm, const std::string& name,
                                        const BlobId& id) {
   std::optional<pb::SceneInfo> scene = scene_named(farm, name);
-  const auto same = std::ranges::find(farm.scenes(), id.hex(), &pb::SceneInfo::id);
-  if (!scene && same != farm.scenes().end() && !is_another_artists(farm, *same)) {
-    scene = *same;
-    scene->set_name(full_name(farm, name));
-    scene->add_names(scene->name());
-  }
   if (scene && scene->id() == id.hex() && scene->held() && !scene->removed()) return scene;
   return std::nullopt;
 }
@@ -280,7 +268,9 @@ std::optional<SceneOutline> find_by_removed_name(FarmClient& farm, const std::st
   });
   if (name.empty() || latest == info.jobs().rend()) return std::nullopt;
   std::optional<SceneOutline> scene = SceneOutline::look_up(farm, latest->scene());
-  if (scene) scene->id = scene->name = latest->submitted_as();
+  if (!scene) return std::nullopt;
+  scene->id = scene->name = latest->submitted_as();
+  scene->name_was_removed = true;
   return scene;
 }
 

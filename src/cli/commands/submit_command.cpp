@@ -84,6 +84,7 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
   pb::SubmitRequest request = options.order.request(frame);
   request.set_scene(scene.id);
   request.set_scene_name(scene.name);
+  request.set_name_was_removed(scene.name_was_removed);
   request.set_shot(shot_to_json(chosen.shot));
   // The frame of a sequence is no try, so a later --supersede must not take it for one.
   request.set_shot_name(chosen.label() + (frame ? " (frames)" : ""));

@@ -47,6 +47,14 @@ void sign_bake(pb::BakeRequest& bake, const std::string& artist) {
   cache.set_wanted_keys(keys_of_artist(artist, cache.wanted_keys()));
 }
 
+void bind_key(auto& change, const pb::Caller& caller) {
+  if (change.change_key() == 0) return;
+  auto asked = change;
+  asked.clear_version();
+  const BlobId hash = BlobId::of(bytes_of(asked.GetTypeName() + asked.SerializeAsString()));
+  change.set_change_key(key_of_artist(caller.name(), hash).low);
+}
+
 }  // namespace
 
 bool may_use(const pb::Caller& caller, Access access) {
@@ -71,6 +79,12 @@ void sign(pb::ApiRequest& request, const pb::Caller& caller) {
   const std::string name = naming.GetReflection()->GetString(naming, field);
   if (!name.empty())
     naming.GetReflection()->SetString(&naming, field, own_scene_name(caller, name));
+}
+
+void bind_change_key(pb::ApiRequest& request) {
+  if (request.has_push()) bind_key(*request.mutable_push(), request.caller());
+  if (request.has_remove()) bind_key(*request.mutable_remove(), request.caller());
+  if (request.has_tidy()) bind_key(*request.mutable_tidy(), request.caller());
 }
 
 std::optional<uint32_t> job_to_own(const pb::ApiRequest& request) {

@@ -16,6 +16,10 @@ bool may_use(const pb::Caller& caller, Access access);
 // Bakes, their rounds, and the keys of summaries and receipts all become the caller's own.
 void sign(pb::ApiRequest& request, const pb::Caller& caller);
 
+// Replaces the `change_key` of a push, a removal or a tidy with a hash of it, of the caller and of
+// what is asked. So only a true repeat has the same one, however clients choose their keys.
+void bind_change_key(pb::ApiRequest& request);
+
 // Returns the job that the caller must own to make this request, if any. The leader checks that.
 std::optional<uint32_t> job_to_own(const pb::ApiRequest& request);
 

@@ -35,9 +35,12 @@ ApiHandler::ApiHandler(LeaderContext& context, const Membership& membership,
       board_(board),
       drainer_(drainer),
       bakes_(context, membership, directory, library),
-      heat_maps_(context, membership, library) {}
+      heat_maps_(context, membership, library) {
+  lifetime_.every(context.runtime, 1s, [this] { uploads_.expire(context_.runtime.now()); });
+}
 
-void ApiHandler::handle(const pb::ApiRequest& request, const Reply& reply) {
+void ApiHandler::handle(pb::ApiRequest request, const Reply& reply) {
+  bind_change_key(request);
   const std::optional<uint32_t> number = job_to_own(request);
   if (!number) return reply.catching([&] { dispatch(request, reply); })();
   context_.election.confirm(reply.catching([this, request, reply, number = *number] {
@@ -133,7 +136,8 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
   if (!is_printable(request.scene_name())) throw BadInput("a scene's name must be printable");
   request.set_supersedes(board_.latest(request.supersedes()));
   if (request.refines() != 0) return refine(request, reply);
-  if (const std::optional<std::string> id = library_.id_named(request.scene())) {
+  if (const std::optional<std::string> id = library_.id_named(request.scene());
+      id && !request.name_was_removed()) {
     request.set_scene_name(request.scene());
     request.set_scene(*id);
   }
@@ -238,16 +242,13 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
 Reply ApiHandler::holding_blobs(const pb::JobRecord& record, const Reply& reply) {
   const BlobHold hold = context_.holds.hold_shot(job_blobs(record), record.transient());
   const std::string& key = record.request_key();
-  return Reply(lifetime_.guard([this, key, reply, hold](pb::ApiResponse response) {
-    if (response.has_job()) uploads_.erase(key);
+  const std::string& artist = record.artist();
+  const size_t blobs = 1 + record.images().size();
+  return Reply(lifetime_.guard([=, this](pb::ApiResponse response) {
+    if (response.has_job()) uploads_.finish(artist, key);
     if (!response.wanted().empty()) {
       const Duration time = std::min(kUploadTime, context_.options.keep_unused);
-      uploads_[key] = {hold, context_.runtime.now() + time};
-      context_.runtime.after(time, lifetime_.guard([this] {
-        std::erase_if(uploads_, [&](const auto& entry) {
-          return entry.second.until <= context_.runtime.now();
-        });
-      }));
+      uploads_.await(artist, {key, hold, blobs, context_.runtime.now() + time});
     }
     reply.send(std::move(response));
   }));
@@ -354,8 +355,8 @@ void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
 
 // An artist may remove only their own names for a scene, and only their own jobs' images. The
 // images go first, so that a removal that etcd has is complete. Two people may have pushed the same
-// content, so if the scene keeps another name, only the images of this name go. Those of another
-// name also stay if it has moved on to a newer version.
+// content, so the removal of a name leaves the images that were submitted by another name or by a
+// path, whatever has become of that name.
 void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
                         const std::string& artist) {
   const std::string& id = scene.record().index().id();
@@ -367,7 +368,7 @@ void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
   const bool keeps_a_name = std::ranges::count(names, removal.name()) < std::ssize(names);
   const auto is_spared = [&](const std::string& submitted_as) {
     return !removal.name().empty() && submitted_as != removal.name() &&
-           (keeps_a_name || library_.has_name(submitted_as));
+           (keeps_a_name || !submitted_as.empty());
   };
   for (const uint32_t number : removal.jobs()) {
     const auto job = board_.jobs().find(number);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/api/awaited_uploads.h"
 #include "coordinator/api/bake_api.h"
 #include "coordinator/api/job_watcher.h"
 #include "coordinator/api/region_heat_map.h"
@@ -15,16 +16,12 @@ class ApiHandler {
   ApiHandler(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
              SceneLibrary& library, JobBoard& board, Drainer& drainer);
 
-  void handle(const pb::ApiRequest& request, const Reply& reply);
+  void handle(pb::ApiRequest request, const Reply& reply);
   pb::FarmInfo describe_farm() const;
   BakeApi& bakes() { return bakes_; }
 
  private:
   struct Submission;
-  struct Upload {
-    BlobHold hold;
-    Instant until;
-  };
 
   std::string scene_meant(const pb::ApiRequest& request, const std::string& scene) const;
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
@@ -58,7 +55,7 @@ class ApiHandler {
   BakeApi bakes_;
   RegionHeatMap heat_maps_;
   JobWatcher watcher_{context_, board_, [this](uint32_t job) { return describe_job(job); }};
-  std::map<std::string, Upload> uploads_;  // Images that clients are about to send, by request key.
+  AwaitedUploads uploads_;
   Lifetime lifetime_;
 };
 

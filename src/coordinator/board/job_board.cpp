@@ -135,12 +135,17 @@ uint32_t JobBoard::latest(uint32_t number) const {
   return found->second;
 }
 
+// Null unless the job is kept, or is being recorded.
+const pb::JobRecord* JobBoard::record_of(uint32_t number) const {
+  if (const auto job = jobs_.find(number); job != jobs_.end()) return &job->second.record();
+  const auto entering = being_recorded_.find(number);
+  return entering == being_recorded_.end() ? nullptr : &entering->second;
+}
+
 const pb::JobRecord* JobBoard::twin_of(pb::JobRecord asked) const {
   const auto found = numbers_by_key_.find(asked.request_key());
   if (found == numbers_by_key_.end()) return nullptr;
-  const auto job = jobs_.find(found->second);
-  const pb::JobRecord& twin =
-      job != jobs_.end() ? job->second.record() : being_recorded_.at(found->second);
+  const pb::JobRecord& twin = *record_of(found->second);
   // A draft that has expired and been submitted again has a new number, but is the same frame.
   if (const auto draft = jobs_.find(asked.refines()); draft != jobs_.end()) {
     asked.set_scene(draft->second.record().scene());
@@ -169,10 +174,10 @@ void JobBoard::check_room(const pb::JobRecord& record) const {
   const uint32_t superseded = record.supersedes();
   if (superseded != 0 && !context_.numbers.was_given(superseded))
     throw BadInput("the farm has no job {} to supersede", superseded);
-  if (const auto old = jobs_.find(superseded);
-      old != jobs_.end() && old->second.record().artist() != record.artist()) {
+  if (const pb::JobRecord* old = record_of(superseded);
+      old != nullptr && old->artist() != record.artist()) {
     throw BadInput("job {} is {}'s, and only its own artist may supersede it", superseded,
-                   old->second.record().artist());
+                   old->artist());
   }
   retention_.check_room_for(record, being_recorded_);
 }

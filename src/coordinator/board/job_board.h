@@ -56,6 +56,7 @@ class JobBoard {
   // Starts a few of another kernel's unfinished jobs again. Each new job is
   // recorded in one transaction with the end of the old, and has its place in the queue, however
   // full.
+  const pb::JobRecord* record_of(uint32_t number) const;
   void restart_some();
   void review();
   // Expires jobs, closes those that are at rest, and repairs the copies of their images and shots.

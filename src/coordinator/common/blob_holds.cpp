@@ -71,10 +71,23 @@ size_t BlobHolds::Table::apply(Change& change, size_t most) {
     } else if (--entry.holds == 0) {
       entry = {.last_kind = change.kind, .garbage_from = ripening};
       last_ripening = ripening;
+      if (change.kind == Kind::kShot || change.kind == Kind::kTransientShot)
+        remember_released_shot(change.blobs->ids[place]);
     }
   }
   change.applied += count;
   return count;
+}
+
+void BlobHolds::Table::remember_released_shot(const BlobId& id) {
+  released_shots.emplace_back(id, last_ripening);
+  if (released_shots.size() <= kMostReleasedShots) return;
+  const auto [oldest, garbage_from] = released_shots.front();
+  released_shots.pop_front();
+  const auto entry = entries.find(oldest);
+  if (entry != entries.end() && entry->second.holds == 0 &&
+      entry->second.garbage_from == garbage_from)
+    entries.erase(entry);
 }
 
 void BlobHolds::Table::change_claim(Entry& entry, const Change& change, size_t place) {

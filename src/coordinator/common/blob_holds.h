@@ -25,6 +25,8 @@ using BlobHold = std::shared_ptr<const void>;
 class BlobHolds {
  public:
   static constexpr Duration kGrace = 3s;
+  // Of the shots and images that have been released, only so many of the latest are remembered.
+  static constexpr size_t kMostReleasedShots = 1 << 16;
   using Clock = std::function<Instant()>;
 
   struct SceneBlobs {
@@ -94,13 +96,15 @@ class BlobHolds {
     void start(Change change);
     size_t apply(Change& change, size_t most);
     void change_claim(Entry& entry, const Change& change, size_t place);
+    void remember_released_shot(const BlobId& id);
     bool may_be_of_an_unread_scene(const BlobId& id, const Entry& entry) const;
 
     Clock now;
     std::map<BlobId, Entry> entries;
     std::deque<Change> changes;
-    std::map<std::string, uint32_t> accounts = {{"", 0}};  // By artist.
-    std::vector<uint64_t> sole_bytes = {0};                // By account.
+    std::deque<std::pair<BlobId, Instant>> released_shots;  // With each `garbage_from`.
+    std::map<std::string, uint32_t> accounts = {{"", 0}};   // By artist.
+    std::vector<uint64_t> sole_bytes = {0};                 // By account.
     uint32_t holds_on_everything = 0;
     std::list<BlobFilter> filters;
     Instant last_ripening;

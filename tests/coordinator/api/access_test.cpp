@@ -55,6 +55,20 @@ TEST(Signing, GivesEachArtistKeysAndRoundsThatNoOtherCanName) {
   EXPECT_NE(anns.bake(), bobs.bake());
 }
 
+TEST(Signing, AChangeKeyIsOneCallersForOneChangeAtAnyVersion) {
+  const auto key_of = [](const std::string& name, uint64_t version, uint64_t key = 1) {
+    pb::ApiRequest request;
+    request.mutable_tidy()->set_change_key(key);
+    request.mutable_tidy()->set_version(version);
+    sign(request, caller(name, pb::Caller::OPERATOR));
+    bind_change_key(request);
+    return request.tidy().change_key();
+  };
+  EXPECT_EQ(key_of("ann", 1), key_of("ann", 2));
+  EXPECT_NE(key_of("ann", 1), key_of("bob", 1));
+  EXPECT_EQ(key_of("ann", 1, 0), 0);
+}
+
 class AccessTest : public ::testing::Test {
  protected:
   AccessTest() { write_file_atomically(tokens.file(), {}); }

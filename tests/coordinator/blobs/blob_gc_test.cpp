@@ -104,6 +104,20 @@ TEST_F(BlobGcTest, TheBlobsOfTransientJobsAreSoonForgotten) {
   EXPECT_TRUE(holds_.is_garbage(kBlob));
 }
 
+TEST_F(BlobGcTest, OnlyTheLatestReleasedShotsAreRemembered) {
+  const BlobId held = BlobId::of(noise(7));
+  holds_.hold_shot({held}, /*is_transient=*/false);
+  const BlobHold again = holds_.hold_shot({held}, /*is_transient=*/false);
+  holds_.hold({kBlob});
+  for (uint64_t shot = 0; shot <= BlobHolds::kMostReleasedShots; ++shot)
+    holds_.hold_shot({{1, shot}}, /*is_transient=*/false);
+  now_ += 1min;
+  EXPECT_FALSE(holds_.is_garbage({1, 0}));
+  EXPECT_TRUE(holds_.is_garbage({1, 1}));
+  EXPECT_TRUE(holds_.is_garbage(kBlob));
+  EXPECT_TRUE(holds_.is_held(held));
+}
+
 TEST_F(BlobGcTest, ASharedBlobGoesAMomentAfterItsLastHold) {
   BlobHold first = holds_.hold({kBlob});
   BlobHold second = holds_.hold({kBlob, kBlob});

@@ -25,6 +25,17 @@ TEST(JobBoard, AJobHoldsItsShotWhileItIsBeingRecorded) {
   EXPECT_TRUE(leader.context.holds.is_held(blob_id(record.shot())));
 }
 
+TEST(JobBoard, NoOtherArtistSupersedesAJobWhileItIsBeingRecorded) {
+  LeaderParts leader;
+  leader.context.farm.raise_next_job(1);
+  JobBoard board(leader.context, leader.membership, leader.directory, leader.library, {}, [] {});
+  pb::JobRecord record = record_of({.width = 8, .height = 8}, leader);
+  record.set_supersedes(board.add(record));
+  record.set_request_key("another");
+  record.set_artist("bob");
+  EXPECT_THROW(board.add(record), BadInput);
+}
+
 TEST(JobBoard, ListsJobsOfTheLastVersionBeforeNewOnes) {
   LeaderParts leader;
   pb::JobRecord record = record_of({.width = 8, .height = 8}, leader);

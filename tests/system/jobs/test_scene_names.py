@@ -80,6 +80,35 @@ class TwoNames(LibraryTest):
         self.ferry("remove", older, "--images")
         self.assertEqual(self.status()["jobs"], [])
 
+    def test_nor_that_of_a_job_that_came_as_a_file(self):
+        self.start_farm(2)
+        self.push("review", 1)
+        self.push("taken", 2)
+        jobs = [self.detach(self.source(f"bob/{name}.pbrt", 1), *TINY) for name in ("free", "taken")]
+        for job in jobs:
+            self.ferry("wait", job)
+        self.ferry("remove", "review", "--images")
+        self.assertEqual(self.job_numbers(), jobs)
+        self.assertEqual(self.id_of("free"), self.status(jobs[0])["scene"])
+        self.ferry("remove", "free", "--images")
+        self.assertEqual(self.job_numbers(), jobs[1:])
+
+
+class ChangeKeys(LibraryTest):
+    def test_a_key_stands_only_for_the_change_that_it_came_with(self):
+        self.start_farm(2)
+        first, second = self.push("first", 1), self.push("second", 2)
+
+        def push(name, scene):
+            index = {"id": scene, "bytes": self.call(f"/v1/scenes/{scene}")[1]["index_bytes"]}
+            self.assertTrue(self.call("/v1/scenes", {"name": name, "index": index, "change_key": 1})[1]["scene"]["held"])
+            return self.id_of(name)
+
+        self.assertEqual(push("ann", first), first)
+        self.assertEqual(push("bob", first), first)
+        self.assertEqual(push("bob", second), second)
+        self.assertEqual(push("bob", first), second, "a true repeat changes nothing")
+
 
 class RequestKeys(LibraryTest):
     def setUp(self):
@@ -182,6 +211,15 @@ class Names(LibraryTest):
         self.write("city.usda", f'#usda 1.0\ndef Sphere "ball" {head} {{\nvariantSet "lod" = {{\n{variants}\n}}\n}}\n')
         pushed = self.ferry("push", "city.usda").stdout.split()[-1]
         job = self.detach("city.usda", "--variant", "lod=low", *TINY)
+        self.assertNotEqual(self.status(job)["scene"], pushed)
+        self.assertEqual(self.id_of("city"), pushed)
+
+    def test_a_shot_with_another_shutter_leaves_the_name_with_what_was_pushed(self):
+        self.wheel_python("usd")
+        move = 'double3 xformOp:translate.timeSamples = {0: (0, 0, 0), 1: (1, 0, 0)}\ntoken[] xformOpOrder = ["xformOp:translate"]'
+        self.write("city.usda", f'#usda 1.0\ndef Cube "box" {{\n{move}\n}}\n')
+        pushed = self.ferry("push", "city.usda").stdout.split()[-1]
+        job = self.detach("city.usda", "--shot", self.write("blurred.json", '{"shutter": 1}'), *TINY)
         self.assertNotEqual(self.status(job)["scene"], pushed)
         self.assertEqual(self.id_of("city"), pushed)
 
@@ -299,7 +337,7 @@ class OthersScenes(LibraryTest):
 
 class LostAnswers(LibraryTest):
     @contextlib.contextmanager
-    def relay(self, is_lost):
+    def relay(self, is_lost, before_a_post=lambda: None):
         """Gives the options that reach the leader through a relay. It drops the connection, in place
         of answering, after the first POST for which `is_lost()` is true."""
         test, lost, one_post_at_a_time = self, [], threading.Lock()
@@ -328,6 +366,7 @@ class LostAnswers(LibraryTest):
 
             def do_POST(self):
                 with one_post_at_a_time:
+                    before_a_post()
                     self.do_GET()
 
             def log_message(self, *_):
@@ -375,6 +414,13 @@ class LostAnswers(LibraryTest):
         removed = lambda: [scene["id"] for scene in self.scenes() if scene["removed"]]
         self.lose_the_answer(["remove", "--unused"], removed, lambda: self.push("set", 4))
         self.assertEqual(removed(), [self.new])
+
+    def test_a_removed_scenes_shot_is_not_given_to_the_next_scene_of_its_name(self):
+        first = self.detach("set", *TINY)
+        self.ferry("remove", "set")
+        with self.relay(lambda: True, before_a_post=lambda: self.push("set", 3)) as farm:
+            self.assert_fails(["submit", "set", *TINY, "--request-key", "fresh", "--detach", *farm], "no scene 'set'")
+        self.assertEqual(self.job_numbers(), [first])
 
     def submit_while(self, remove):
         """Between the push and the job, another scene takes the name, and `remove` gets the id."""

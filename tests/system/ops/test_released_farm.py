@@ -142,7 +142,7 @@ class ReleasedFarm(FarmTest):
     def test_an_old_number_leads_to_the_new_job_after_it_has_expired(self):
         self.farm.up()
         old, successor = number_of("paused"), self.await_restart("paused")
-        self.ferry("remove", "cards", "--images")
+        self.ferry("remove", JOBS["paused"]["status"]["scene"], "--images")
         self.farm.up()
         self.assertNotIn(old, self.job_numbers())
         self.assertEqual(self.await_restart("paused"), successor)
