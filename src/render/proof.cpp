@@ -71,6 +71,7 @@ std::vector<Rgb> PreviewEncoder::means(const TileSums& tile, uint32_t samples) c
   const TileGrid squares({0, 0, rect.width(), rect.height()}, step_);
   std::vector<Sum> total(tile.channel_count());
   std::vector<float> values(layout_.channels().size());
+  const auto value = [&](size_t i) { return i < channels_.size() ? values[channels_[i]] : 0; };
   std::vector<Rgb> colours(squares.count());
   for (uint32_t place = 0; place < squares.count(); ++place) {
     const PixelRect square = squares.rect(place);
@@ -82,8 +83,7 @@ std::vector<Rgb> PreviewEncoder::means(const TileSums& tile, uint32_t samples) c
       }
     }
     layout_.develop(total.data(), samples * static_cast<uint32_t>(square.area()), values);
-    colours[place] =
-        to_rec709({values[channels_[0]], values[channels_[1]], values[channels_[2]]}, color_space_);
+    colours[place] = to_rec709({value(0), value(1), value(2)}, color_space_);
   }
   return colours;
 }

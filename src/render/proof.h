@@ -11,8 +11,8 @@ std::vector<std::string> layers_of(const Shot& shot);
 // Makes proofs. A proof is one layer of a tile, small enough to send to everyone who is watching:
 // the mean of each square of `step` pixels a side, in rows, as three linear values. Each value is
 // the upper half of a float, so it has a float's range and is within 0.4%. A layer with one channel
-// repeats it, and a Cryptomatte has a colour for each object. Colours are in Rec. 709, whatever
-// space the shot is rendered in.
+// repeats it, one with two has a third of zero, and a Cryptomatte has a colour for each object.
+// Colours are in Rec. 709, whatever space the shot is rendered in.
 class PreviewEncoder {
  public:
   static constexpr uint32_t kMostStep = 8;
