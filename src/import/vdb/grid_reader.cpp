@@ -30,11 +30,20 @@ std::vector<std::string> command_for(std::span<const GridName> fields,
   return command;
 }
 
+std::map<std::string, Stamp> stamps_of(std::span<const GridName> fields,
+                                       const std::optional<GridName>& velocity) {
+  std::map<std::string, Stamp> stamps;
+  for (const GridName& field : fields) stamps[field.path] = Stamp::of_file(field.path);
+  if (velocity) stamps[velocity->path] = Stamp::of_file(velocity->path);
+  return stamps;
+}
+
 }  // namespace
 
 GridReader::GridReader(std::span<const GridName> fields, const std::optional<GridName>& velocity,
                        double seconds, uint64_t memory)
-    : child_(command_for(fields, velocity, seconds, memory),
+    : stamps_(stamps_of(fields, velocity)),
+      child_(command_for(fields, velocity, seconds, memory),
              {{STDOUT_FILENO, &pipe_.second.value()}, {STDERR_FILENO, &complaint_}}) {
   pipe_.second.reset();
   for (const GridName& field : fields) {
@@ -42,6 +51,7 @@ GridReader::GridReader(std::span<const GridName> fields, const std::optional<Gri
       files_.append(files_.empty() ? "" : " or ").append(field.path);
   }
   if (!read(std::span(&header_, 1))) require_success();
+  require_unchanged();
 }
 
 template <typename T>
@@ -52,6 +62,9 @@ bool GridReader::read(std::span<T> records) {
 
 std::optional<Cube> GridReader::next() {
   if (Cube cube{}; read(std::span(&cube, 1))) {
+    // A damaged file may have the library overwrite anything.
+    if ((cube.points != 1 && cube.points != kCubePoints) || std::ranges::max(header_.channels) > 3)
+      throw BadInput("{}: OpenVDB's library made no sense of it, so it may be damaged", files_);
     floats_.resize(cube.points *
                    std::reduce(header_.channels.begin(), header_.channels.end(), size_t{1}));
     if (read(std::span(floats_))) return cube;
@@ -60,8 +73,15 @@ std::optional<Cube> GridReader::next() {
   return std::nullopt;
 }
 
+void GridReader::require_unchanged() const {
+  for (const auto& [path, stamp] : stamps_) {
+    if (stamp) stamp.require_unchanged(File::open(path));
+  }
+}
+
 void GridReader::require_success() {
   const int status = child_.wait();
+  require_unchanged();
   if (status == 0) return;
   if (WIFSIGNALED(status)) {
     const int signal = WTERMSIG(status);

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "base/math/transform.h"
 #include "base/system/child_process.h"
+#include "base/system/stamp.h"
 #include "import/vdb/wire.h"
 
 namespace ferry::vdb {
@@ -33,8 +35,10 @@ class GridReader {
  private:
   template <typename T>
   bool read(std::span<T> records);
+  void require_unchanged() const;
   void require_success();
 
+  const std::map<std::string, Stamp> stamps_;  // Of the files, before the child starts.
   std::string files_;
   File complaint_ = create_file_in_memory("complaint");
   std::pair<File, std::optional<File>> pipe_ = create_pipe();

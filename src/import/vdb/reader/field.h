@@ -162,6 +162,7 @@ inline std::unique_ptr<Field> Field::of(const openvdb::GridBase::Ptr& grid) {
     if (typed) field = std::make_unique<FieldOf<Grid>>(std::move(typed));
   };
   attempt(openvdb::gridPtrCast<openvdb::FloatGrid>(grid));
+  attempt(openvdb::gridPtrCast<HalfGrid>(grid));
   attempt(openvdb::gridPtrCast<openvdb::DoubleGrid>(grid));
   attempt(openvdb::gridPtrCast<openvdb::Int32Grid>(grid));
   attempt(openvdb::gridPtrCast<openvdb::Vec3SGrid>(grid));

@@ -3,8 +3,11 @@
 #include <openvdb/io/Stream.h>
 #include <openvdb/openvdb.h>
 
+#include <algorithm>
 #include <filesystem>
 #include <fstream>
+#include <functional>
+#include <map>
 
 namespace ferry::vdb {
 
@@ -13,48 +16,89 @@ struct Refusal : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// Format 225, of OpenVDB 13, added only these, and earlier libraries can read the rest.
+using HalfGrid = openvdb::Grid<openvdb::tree::Tree4<openvdb::math::half, 5, 4, 3>::Type>;
+inline constexpr uint32_t kLatestFormat = 225;
+
 // The library does not check its reads, and would take a file that is cut short for a smaller grid.
 class Outline : openvdb::io::Archive {
  public:
-  // Throws if a grid ends beyond the file. False if the file does not say where they end.
-  bool lists_whole_grids(std::istream& file, std::streamoff size) {
+  explicit Outline(std::istream& file) : file_(file) {
     readHeader(file);
+    if (fileVersion() > kLatestFormat) {
+      throw Refusal("its format has the version " + std::to_string(fileVersion()) +
+                    ", and Ferry reads up to " + std::to_string(kLatestFormat));
+    }
+  }
+
+  // Throws if a grid ends beyond the file. False if the file does not say where they end.
+  bool lists_whole_grids(std::streamoff size) {
     if (!inputHasGridOffsets()) return false;
-    setFormatVersion(file);
-    openvdb::MetaMap().readMeta(file);
-    for (int32_t left = readGridCount(file); left > 0; --left) {
-      openvdb::io::GridDescriptor grid;
-      grid.read(file);
-      if (grid.getEndPos() > size || grid.getEndPos() < file.tellg())
+    setFormatVersion(file_);
+    openvdb::MetaMap().readMeta(file_);
+    for (int32_t left = readGridCount(file_); left > 0; --left) {
+      openvdb::io::GridDescriptor& grid = grids_.emplace_back();
+      grid.read(file_);
+      if (grid.getEndPos() > size || grid.getEndPos() < file_.tellg())
         throw std::ios::failure("a grid ends beyond the file");
-      grid.seekToEnd(file);
+      grid.seekToEnd(file_);
     }
     return true;
   }
+  const std::vector<openvdb::io::GridDescriptor>& grids() const { return grids_; }
+
+ private:
+  std::istream& file_;
+  std::vector<openvdb::io::GridDescriptor> grids_;
 };
+
+// `wanted` is a name, for the first grid that has it, or NAME[N], for the one after N others.
+const auto& find_grid(const auto& grids, auto name_of, const std::string& wanted) {
+  std::map<std::string, int> counts;
+  std::string others;
+  for (const auto& grid : grids) {
+    const std::string name = std::invoke(name_of, grid);
+    const int earlier = counts[name]++;
+    const std::string numbered = name + "[" + std::to_string(earlier) + "]";
+    if (wanted == name || wanted == numbered) return grid;
+    others.append(" ").append(earlier == 0 ? name : numbered);
+  }
+  throw Refusal("has no grid \"" + wanted + "\"; it has:" + (others.empty() ? " none" : others));
+}
+
+// Of the grids that share a tree, the library renews the count of voxels only for the first.
+inline void copy_voxel_count(const openvdb::GridBase& first, openvdb::GridBase& grid) {
+  const char* const key = openvdb::GridBase::META_FILE_VOXEL_COUNT;
+  const openvdb::Metadata::ConstPtr count = first[key];
+  grid.removeMeta(key);
+  if (count) grid.insertMeta(key, *count);
+}
 
 // Where it can, it leaves the voxels on disk until they are used. `offset` is for a packaged file.
 inline openvdb::GridBase::Ptr read_grid(const std::string& path, std::streamoff offset,
                                         const std::string& name) {
+  using Descriptor = openvdb::io::GridDescriptor;
   std::ifstream bytes(path, std::ios::binary);
   bytes.exceptions(std::ios::failbit | std::ios::badbit);
-  std::string others;
   const auto size = static_cast<std::streamoff>(std::filesystem::file_size(path));
-  if (offset == 0 && Outline().lists_whole_grids(bytes, size)) {
+  if (Outline outline(bytes.seekg(offset)); offset == 0 && outline.lists_whole_grids(size)) {
+    const Descriptor& found = find_grid(outline.grids(), &Descriptor::gridName, name);
     openvdb::io::File file(path);
     file.setCopyMaxBytes(0);
     file.open();
-    if (file.hasGrid(name)) return file.readGrid(name);
-    for (auto other = file.beginName(); other != file.endName(); ++other)
-      others.append(" ").append(*other);
-  } else {
-    const openvdb::GridPtrVecPtr grids = openvdb::io::Stream(bytes.seekg(offset), false).getGrids();
-    for (const openvdb::GridBase::Ptr& grid : *grids) {
-      if (grid->getName() == name) return grid;
-      others.append(" ").append(grid->getName());
+    auto grid = file.readGrid(Descriptor::nameAsString(found.uniqueName()));
+    if (found.isInstance()) {
+      const std::string first = Descriptor::nameAsString(found.instanceParentName());
+      copy_voxel_count(*file.readGridMetadata(first), *grid);
     }
+    return grid;
   }
-  throw Refusal("has no grid \"" + name + "\"; it has:" + (others.empty() ? " none" : others));
+  const openvdb::GridPtrVecPtr grids = openvdb::io::Stream(bytes.seekg(offset), false).getGrids();
+  auto grid = find_grid(*grids, &openvdb::GridBase::getName, name);
+  const auto first =
+      std::ranges::find(*grids, grid->constBaseTreePtr(), &openvdb::GridBase::constBaseTreePtr);
+  copy_voxel_count(**first, *grid);
+  return grid;
 }
 
 }  // namespace ferry::vdb

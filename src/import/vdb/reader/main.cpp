@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <tbb/task_arena.h>
+#include <unistd.h>
 
 #include <bitset>
 #include <iostream>
@@ -14,9 +15,19 @@
 namespace ferry::vdb {
 namespace {
 
+// The library logs to the standard output. So the pipe is moved from there, at the first call.
+std::FILE* pipe_to_ferry() {
+  static std::FILE* const pipe = [] {
+    std::FILE* const moved = fdopen(dup(STDOUT_FILENO), "w");
+    if (moved == nullptr || std::freopen("/dev/null", "w", stdout) == nullptr) std::_Exit(1);
+    return moved;
+  }();
+  return pipe;
+}
+
 template <typename T>
 void write(std::span<const T> records) {
-  if (std::fwrite(records.data(), sizeof(T), records.size(), stdout) != records.size())
+  if (std::fwrite(records.data(), sizeof(T), records.size(), pipe_to_ferry()) != records.size())
     std::_Exit(1);
 }
 
@@ -47,7 +58,7 @@ class Cutter {
   void run() {
     const Header header = describe();
     write(std::span(&header, 1));
-    std::fflush(stdout);
+    std::fflush(pipe_to_ferry());
     if (header.top_speed * seconds_ != 0) {
       flow_.emplace(*velocity_, lattice_, seconds_).for_each_cube_reached([&](Coord cube) {
         mark({cube, cube});
@@ -180,6 +191,7 @@ void run(std::span<char*> arguments, std::string& culprit) {
   const rlimit limit{memory, memory};
   setrlimit(RLIMIT_DATA, &limit);
   openvdb::initialize();
+  if (!HalfGrid::isRegistered()) HalfGrid::registerGrid();
   std::vector<std::unique_ptr<Field>> fields;
   std::string files;
   for (auto grid = arguments.subspan(3); !grid.empty(); grid = grid.subspan(3)) {
@@ -204,13 +216,14 @@ int main(int count, char** arguments) {
     std::cerr << "ferry-vdb reads OpenVDB files for ferry, which starts it by itself\n";
     return 1;
   }
+  std::FILE* const pipe = ferry::vdb::pipe_to_ferry();
   std::string culprit;
   try {
     // The stacks of more threads would count against its memory.
     tbb::task_arena(1).execute([&] {
       ferry::vdb::run({arguments + 1, arguments + count}, culprit);
     });
-    return std::fflush(stdout) == 0 ? 0 : 1;
+    return std::fflush(pipe) == 0 ? 0 : 1;
   } catch (const ferry::vdb::Refusal& refusal) {
     std::cerr << culprit << ": " << refusal.what();
   } catch (const std::bad_alloc&) {
