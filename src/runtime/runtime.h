@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/system/activity.h"
+#include "runtime/boundary.h"
 #include "runtime/log_entry.h"
 
 namespace ferry {
@@ -25,7 +26,7 @@ inline Duration backed_off(Duration first, uint32_t failures) {
   return first * (1 << std::min(failures, 4U));
 }
 
-// The value that some work returned, or the message of the Error that it threw.
+// The value that some work returned, or the explanation of what it threw.
 template <typename T>
 struct Result {
   std::optional<T> value;
@@ -68,11 +69,14 @@ class Runtime {
         [result, work = std::move(work)]() mutable {
           try {
             result->value = work();
-          } catch (const Error& error) {
-            result->error = error.what();
+          } catch (const std::exception& caught) {
+            result->error = explain_caught(caught);
           }
         },
-        [result, done = std::move(done)]() mutable { done(std::move(*result)); });
+        [this, result, done = std::move(done)]() mutable {
+          if (result->error.starts_with(kInternalError)) warn("{}", result->error);
+          done(std::move(*result));
+        });
   }
 
   // Like `offload`, for work that returns nothing. `done` gets the error's message, or an empty

@@ -248,7 +248,7 @@ bool Farm::seems_at_hand(const BlobId& blob) const {
 }
 
 void Farm::hear(const Machine& machine, const std::string& line) {
-  const auto says = [&](const char* words) { return line.find(words) != std::string::npos; };
+  const auto says = [&](std::string_view words) { return line.find(words) != std::string::npos; };
   timeline_.log(machine.name, "{}", line);
   sightings_.note(Sighting::kQuarantine, says("cannot reach each other"));
   sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
@@ -262,6 +262,7 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   sightings_.note(Sighting::kDeadline, says("heard nothing"));
   sightings_.note(Sighting::kDamageFound,
                   (says("damaged") || says("checksum")) && !says("a message"));
+  if (says(kInternalError)) throw Violation("{} says: {}", machine.name, line);
   if (hears_lies) return;
   // Checksums keep damage from getting this far, so only a role's own bug can.
   if (says("makes no sense") || says("abandoning an attempt") || says("the rest of a batch"))

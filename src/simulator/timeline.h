@@ -11,11 +11,11 @@ namespace ferry::simulator {
 using Time = Duration;
 
 // A promise was broken. It is not an Error, so no role can catch it.
-class Violation : public std::runtime_error {
+class Violation : public Halt {
  public:
   template <typename... Args>
   explicit Violation(fmt::format_string<Args...> format, Args&&... args)
-      : std::runtime_error(fmt::format(format, std::forward<Args>(args)...)) {}
+      : Halt(fmt::format(format, std::forward<Args>(args)...)) {}
 };
 
 // All the time and all the chance in one simulated world. Events run one at a time, and those of

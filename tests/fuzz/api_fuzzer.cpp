@@ -57,6 +57,7 @@ void attempt(ByteView input) {
   FERRY_ASSERT(farm.submit(sound_specimen()).has_job());
   for (const pb::ApiRequest& request : requests) {
     const pb::ApiResponse answer = farm.ask(request);
+    FERRY_ASSERT(!answer.message().starts_with(kInternalError));
     encode_response(route_of(request), answer, Encoding::kJson);
   }
   farm.pass(500ms);

@@ -48,7 +48,7 @@ void JobBoard::read_records(uint32_t number, const std::string& text,
     job_blobs(record);  // Throws BadInput if an id is malformed.
     if (const auto found = entries.find(Job::counts_key(number)); found != entries.end()) {
       if (!counts.ParseFromString(found->second)) throw BadInput("its counts are malformed");
-      if (record.tiles() > 0) decode_counts(counts, record.tiles(), 0);
+      decode_counts(counts, max(record.tiles(), 1U), 0);
     }
     if (!library_.scenes().contains(record.scene()))
       throw BadInput("its scene has no record that can be read");

@@ -29,7 +29,7 @@ class Reply {
   // Reports a failure that is not the request's fault. The client will retry.
   void try_again(const std::string& why) const { fail(pb::ApiResponse::UNAVAILABLE, why); }
 
-  // Wraps a step so that an Error which it throws becomes the answer.
+  // Wraps a step so that whatever it throws becomes the answer.
   template <typename Step>
   auto catching(Step step) const {
     return [reply = *this, step = std::move(step)](auto&&... args) mutable {
@@ -47,8 +47,8 @@ class Reply {
         reply.refuse(error.what(), error.retry_after);
       } catch (const RefusedForNow& error) {
         reply.refuse(error.what(), std::chrono::ceil<std::chrono::seconds>(kRepairDelay));
-      } catch (const Error& error) {
-        reply.fail(pb::ApiResponse::FAILED, error.what());
+      } catch (const std::exception& caught) {
+        reply.fail(pb::ApiResponse::FAILED, explain_caught(caught));
       }
     };
   }

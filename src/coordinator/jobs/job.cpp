@@ -76,19 +76,23 @@ void Job::offer_shot(ByteView text) {
 
 void Job::open() {
   if (is_open()) return;
+  std::vector<uint32_t> counts;
+  const auto take = [&](Shot shot) {
+    counts = decode_counts(counts_, film_tiles(shot.window()).count(), record_.least_samples());
+    shot_ = std::make_unique<Shot>(std::move(shot));
+  };
   try {
-    shot_ = std::make_unique<Shot>(recorded_shot(record_));
+    take(recorded_shot(record_));
   } catch (const BadInput& error) {
-    shot_ = std::make_unique<Shot>(stand_in_shot(record_));
+    take(stand_in_shot(record_));  // The board has decoded the counts of so many tiles.
     unreadable_ = fmt::format(
         "this version of Ferry cannot read it ({:.300}); go back to the version that took it, or "
         "submit it again",
         error.what());
   }
   view_ = record_.scene() + view_of(*shot_);
-  film_ = std::make_unique<FilmLedger>(
-      membership_, film_tiles(shot_->window()), shot_->samples,
-      decode_counts(counts_, film_tiles(shot_->window()).count(), record_.least_samples()));
+  film_ = std::make_unique<FilmLedger>(membership_, film_tiles(shot_->window()), shot_->samples,
+                                       std::move(counts));
   reports_.replay(std::bind_front(&FilmLedger::hear, film_.get()));
   is_evicted_ = false;
   if (is_for_the_store()) {

@@ -224,14 +224,9 @@ void Endpoint::open_letter(ByteView letter) {
     dispatch(std::move(envelope));
 }
 
-void Endpoint::dispatch(pb::Envelope envelope) {
-  if (envelope.has_response()) {
-    finish(envelope.call(), std::move(*envelope.mutable_response()));
-    return;
-  }
-  const Respond respond = [this, to = envelope.from(), call = envelope.call(),
-                           in_batch = envelope.in_batch(),
-                           is_urgent = envelope.is_urgent()](pb::Response response) {
+Endpoint::Respond Endpoint::responder_to(const pb::Envelope& request) {
+  return [this, to = request.from(), call = request.call(), in_batch = request.in_batch(),
+          is_urgent = request.is_urgent()](pb::Response response) {
     pb::Envelope answer;
     answer.set_call(call);
     answer.set_in_batch(in_batch);
@@ -239,18 +234,23 @@ void Endpoint::dispatch(pb::Envelope envelope) {
     *answer.mutable_response() = std::move(response);
     notify(to, std::move(answer));
   };
+}
+
+void Endpoint::dispatch(pb::Envelope envelope) {
   const bool is_request = envelope.has_request();
   try {
-    if (is_request) {
+    if (envelope.has_response()) {
+      finish(envelope.call(), std::move(*envelope.mutable_response()));
+    } else if (is_request) {
       if (handlers_.on_call) handlers_.on_call(envelope.from(), envelope.call());
-      handlers_.on_request(std::move(*envelope.mutable_request()), respond);
+      handlers_.on_request(std::move(*envelope.mutable_request()), responder_to(envelope));
     } else {
       handlers_.on_notice(envelope);
     }
-  } catch (const Error& error) {
-    runtime_.warn("a message from {} makes no sense: {}", LogField("peer", envelope.from()),
-                  error.what());
-    if (is_request) respond(error_response(error.what()));
+  } catch (const std::exception& caught) {
+    const std::string why = explain_caught(caught);
+    runtime_.warn("a message from {} makes no sense: {}", LogField("peer", envelope.from()), why);
+    if (is_request) responder_to(envelope)(error_response(why));
   }
 }
 

@@ -92,6 +92,7 @@ class Endpoint {
   void send_in_pieces(const Address& to, ByteView envelope);
   void receive(ByteView message);
   void receive_piece(ByteView piece);
+  Respond responder_to(const pb::Envelope& request);
   void dispatch(pb::Envelope envelope);
   void finish(uint64_t call, pb::Response response);
   void fail_calls(const std::function<bool(const Call&)>& is_hit, const char* why);

@@ -18,8 +18,8 @@ struct ThreadedStore::Threads {
     const Work work = std::move(call.work);
     try {
       return work(*objects, *call.progress);
-    } catch (const Error& error) {
-      return {Status::kUnavailable, error.what()};
+    } catch (const std::exception& caught) {
+      return {Status::kUnavailable, explain_caught(caught)};
     }
   }
 

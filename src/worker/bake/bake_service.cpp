@@ -341,8 +341,8 @@ std::optional<pb::BakeOutcome> BakeService::run(const Running& running, uint64_t
     return std::nullopt;
   } catch (const BadInput& error) {
     outcome.set_bad_input(error.what());
-  } catch (const Error& error) {
-    outcome.set_failure(error.what());
+  } catch (const std::exception& caught) {
+    outcome.set_failure(explain_caught(caught));
   }
   for (const BlobId& chunk : order.chunks)
     remove_chunk(disk_, context_.blobs.charges(), file_of(order.name, chunk));

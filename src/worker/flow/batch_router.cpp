@@ -126,8 +126,8 @@ void BatchRouter::receive(ByteView batch) {
     if (cluster_.live_workers.contains(WorkerNumber{trailer.sender}))
       hear(trailer, !parcels.empty());
     while (!parcels.empty()) unpack(parcels);
-  } catch (const BadInput& error) {
-    runtime_.warn("dropped the rest of a batch: {}", error.what());
+  } catch (const std::exception& caught) {
+    runtime_.warn("dropped the rest of a batch: {}", explain_caught(caught));
     report_loss();
   }
 }
