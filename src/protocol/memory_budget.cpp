@@ -1,7 +1,7 @@
 #include "protocol/memory_budget.h"
 
+#include "render/film/film_layout.h"
 #include "shading/lights/link_sets.h"
-
 #include "shading/shot/shot.h"
 
 namespace ferry {
@@ -14,10 +14,34 @@ constexpr uint64_t kLeastSkyGridBytes = 8 * kKilobyte;
 constexpr uint64_t kMostSkyGridBytes = 1300 * kKilobyte;
 constexpr uint64_t kSkyGridBytesPerImageByte = 40;  // A grid is at least 32 cells each way.
 constexpr uint64_t kParsingFactor = 6;
+// What the parser takes beyond that for the records that have little text.
+constexpr uint64_t kParsedSettingBytes = 180;
+constexpr uint64_t kParsedKeyBytes = 48;
 constexpr uint64_t kTileRecordBytes = 160;
 constexpr uint64_t kLeastKeptTiles = 1
                                      << 13;   // A 4K frame, which the program's share has room for.
 constexpr uint64_t kMostKeptTiles = 1 << 20;  // A whole plan must fit in one message.
+// A tile's unit, and its states and their copies: those that are added up, sent to the other
+// keeper, received from another, written to the disk, and developed for a client.
+constexpr uint64_t kTilesInHand = 8;
+
+uint64_t text_bytes(const std::string& text) {
+  constexpr uint64_t kAllocationBytes = 24;
+  return text.size() > std::string().capacity() ? text.size() + kAllocationBytes : 0;
+}
+
+uint64_t light_bytes(const Light& light) {
+  uint64_t bytes = allocated_bytes(light.motion, light.blockers) + text_bytes(light.name);
+  for (const LinkSets::Key key : {&Light::illuminates, &Light::shadowed_by}) {
+    if (!(light.*key)) continue;
+    for (const std::string& pattern : *(light.*key))
+      bytes += sizeof(std::string) + text_bytes(pattern);
+  }
+  const auto* area = std::get_if<AreaLight>(&light.source);
+  if (const auto* mesh = area != nullptr ? std::get_if<MeshShape>(&area->shape) : nullptr)
+    bytes += allocated_bytes(mesh->positions, mesh->triangles);
+  return bytes;
+}
 
 }  // namespace
 
@@ -42,8 +66,11 @@ uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64
                                    uint64_t image_bytes) {
   uint64_t emitters = table_lights / 2;  // The index has their geometry already.
   emitters += shot.emitters.size();
+  uint64_t parsing = json_bytes * kParsingFactor +
+                     (shot.objects.size() + shot.emitters.size()) * kParsedSettingBytes;
   uint64_t skies = 0;
   for (const Light& light : shot.lights) {
+    parsing += light.motion.size() * kParsedKeyBytes;
     const auto* sky = std::get_if<EnvironmentLight>(&light.source);
     if (sky != nullptr && !sky->image.empty()) ++skies;
     const auto* spot = std::get_if<SpotLight>(&light.source);
@@ -61,8 +88,26 @@ uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64
   uint64_t links = 0;
   for (const LinkSets::Key key : {&Light::illuminates, &Light::shadowed_by})
     links += LinkTable::most_bytes(LinkSets(shot.lights, key).lists().size());
-  return max(emitters * kEmitterBytes, json_bytes * kParsingFactor) + image_bytes * 3 + grids +
-         links;
+  return max(emitters * kEmitterBytes, parsing) + image_bytes * 3 + grids + links +
+         shot_bytes(shot) + film_bytes(shot, FilmLayout(shot));
+}
+
+uint64_t MemoryBudget::shot_bytes(const Shot& shot) {
+  uint64_t bytes = allocated_bytes(shot.lights, shot.materials, shot.objects, shot.emitters);
+  for (const Light& light : shot.lights) bytes += light_bytes(light);
+  for (const MaterialOverride& material : shot.materials) bytes += text_bytes(material.name);
+  for (const ObjectSetting& object : shot.objects) bytes += text_bytes(object.name);
+  for (const EmitterSetting& emitter : shot.emitters) bytes += text_bytes(emitter.name);
+  return bytes;
+}
+
+uint64_t MemoryBudget::tile_bytes(const Shot& shot, const FilmLayout& film) {
+  return film_tiles(shot.window()).rect(0).area() * film.pixel_bytes();
+}
+
+uint64_t MemoryBudget::film_bytes(const Shot& shot, const FilmLayout& film) {
+  const uint64_t tile = tile_bytes(shot, film);
+  return kTilesInHand * (tile - min(tile, kMostPieceBytes));
 }
 
 }  // namespace ferry

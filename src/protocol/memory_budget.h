@@ -5,6 +5,7 @@
 
 namespace ferry {
 
+class FilmLayout;
 struct Shot;
 
 // How a worker divides its memory cap. The leader uses the same figures to refuse what cannot fit.
@@ -15,14 +16,25 @@ struct MemoryBudget {
   // read some of those from disk costs far less than to send every ray for a hot region to one
   // worker.
   static constexpr uint64_t kLeastReplicaShare = 8;
+  // The most that the sums of a piece take. That is a whole tile with up to 32 sums in a pixel, and
+  // at least a row of any.
+  static constexpr uint64_t kMostPieceBytes = 512 * 1024;
 
   // `tls_bytes` is the heap that the links of a farm with secrets take. It comes out of `pages`,
   // on which none of the leader's decisions depends.
   MemoryBudget(uint64_t cap, uint32_t threads, uint64_t tls_bytes = 0);
 
-  // The peak memory of a shot, which is reached while it is parsed and its lights are built.
+  // The peak memory of a job. That of its shot is reached while it is parsed and its lights are
+  // built, and then comes its film.
   static uint64_t frame_bytes(const Shot& shot, uint64_t json_bytes, uint64_t table_lights,
                               uint64_t image_bytes);
+  // What the lists of a parsed shot take.
+  static uint64_t shot_bytes(const Shot& shot);
+  // The sums of the shot's largest tile.
+  static uint64_t tile_bytes(const Shot& shot, const FilmLayout& film);
+  // What a keeper needs beyond `units` to work on one such tile at a time. It is zero unless a tile
+  // is larger than a piece.
+  static uint64_t film_bytes(const Shot& shot, const FilmLayout& film);
 
   // The parts of `rays`. A quarter is for parked hits. The rest is shared by the inbox, which has a
   // limit of its own, and the deferred rays.

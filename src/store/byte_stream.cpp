@@ -11,6 +11,11 @@ constexpr int kMaxMagnitudeBytes = 15;
 
 }  // namespace
 
+void require_in_range(Sum sum) {
+  constexpr Sum kLimit = Sum{1} << 8 * kMaxMagnitudeBytes;
+  if (sum <= -kLimit || sum >= kLimit) throw BadInput("a sum is out of range");
+}
+
 void put_sum(Bytes& out, Sum sum) {
   const Magnitude magnitude = sum < 0 ? -static_cast<Magnitude>(sum) : static_cast<Magnitude>(sum);
   const auto low = static_cast<uint64_t>(magnitude);
@@ -70,9 +75,8 @@ Sum ByteReader::get_sum() {
 }
 
 void ByteReader::add_sum_to(Sum& total) {
-  constexpr Sum kLimit = Sum{1} << 8 * kMaxMagnitudeBytes;
   const Sum sum = total + get_sum();
-  if (sum <= -kLimit || sum >= kLimit) throw BadInput("a sum is out of range");
+  require_in_range(sum);
   total = sum;
 }
 

@@ -29,6 +29,8 @@ void put_varints(Bytes& out, const std::array<uint32_t, kCount>& numbers) {
 
 // One byte for the sign and the span of bytes that are not zero, then those bytes.
 void put_sum(Bytes& out, Sum sum);
+// Throws BadInput unless `put_sum` can write it.
+void require_in_range(Sum sum);
 
 void put_mattes(Bytes& out, const Mattes& mattes);
 // Writes a tile's sums, and then its mattes.

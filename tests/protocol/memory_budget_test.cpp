@@ -21,5 +21,14 @@ TEST(MemoryBudget, CountsAllThatSkiesOfOneImageTake) {
   }
 }
 
+TEST(MemoryBudget, CountsTheKeysAndListsThatAShotKeeps) {
+  Shot shot;
+  shot.lights.assign(100, {.source = PointLight{}, .motion = std::vector<LightKey>(63)});
+  shot.objects.assign(1000, {.name = std::string(100, 'a')});
+  EXPECT_GE(MemoryBudget::shot_bytes(shot),
+            6300 * sizeof(LightKey) + 1000 * (sizeof(ObjectSetting) + 100));
+  EXPECT_GT(MemoryBudget::frame_bytes(shot, 0, 0, 0), MemoryBudget::shot_bytes(shot));
+}
+
 }  // namespace
 }  // namespace ferry::testing

@@ -30,7 +30,8 @@ void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& recor
   record.set_scene_images(old.scene_images());
   record.set_shot_name(old.shot_name());
   record.set_bare_shot(shot_to_json(bare));
-  record.set_frame_bytes(old.frame_bytes());
+  // An earlier release's record does not count the film.
+  record.set_frame_bytes(max(old.frame_bytes(), MemoryBudget::film_bytes(bare, FilmLayout(bare))));
   record.set_film_bytes(film_bytes(bare));
   record.set_tiles(old.tiles());
 }

@@ -75,7 +75,7 @@ ResultMerger::ResultMerger(const Shot& shot)
     : window_(shot.window()),
       layout_(shot),
       clamp_(shot),
-      sums_(size_t{layout_.channel_count()} << kPlaceBits),
+      first_sums_(1 << kPlaceBits),
       credits_(1 << kPlaceBits),
       channels_(1 << kPlaceBits) {}
 
@@ -97,7 +97,11 @@ void ResultMerger::add_credit(Pixel pixel, uint32_t credit) {
 void ResultMerger::add_to(Pixel pixel, auto add) {
   const ScopedActivity doing(Activity::kFilm);
   const uint16_t place = touch(pixel);
-  const uint32_t spanned = add(&sums_[size_t{place} * layout_.channel_count()]);
+  if (channels_[place] == 0) {
+    first_sums_[place] = std::exchange(sums_in_use_, sums_in_use_ + layout_.channel_count());
+    if (sums_in_use_ > sums_.size()) sums_.resize(sums_in_use_);
+  }
+  const uint32_t spanned = add(&sums_[first_sums_[place]]);
   channels_[place] = max(channels_[place], static_cast<uint8_t>(min(spanned, kAllSums)));
 }
 
@@ -128,10 +132,11 @@ bool ResultMerger::take(Bytes& records) {
     const uint32_t channels = code == kAllSums ? layout_.channel_count() : code;
     put(records, static_cast<uint16_t>(place | code << kPlaceBits));
     put_credit(records, std::exchange(credits_[place], 0));
-    Sum* sums = &sums_[place * layout_.channel_count()];
+    Sum* sums = sums_.data() + first_sums_[place];
     for (size_t i = 0; i < channels; ++i) put_sum(records, std::exchange(sums[i], 0));
   }
   touched_.clear();
+  sums_in_use_ = 0;
   if (has_mattes) put_mattes(records, std::exchange(mattes_, {}));
   return true;
 }
@@ -182,11 +187,11 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums, std::span<u
                      SplitSamples* samples) {
   const ScopedActivity doing(Activity::kFilm);
   const PixelRect& rect = sums.rect();
+  const bool has_samples = samples != nullptr && samples->channel_count() > 0;
   uint64_t returned = 0;
   for (ByteReader reader(records); !reader.empty();) {
     const uint32_t contents = reader.get_varint();
-    if (samples != nullptr && samples->channel_count() > 0)
-      add_samples(reader, top, rect, credit_due, *samples);
+    if (has_samples) add_samples(reader, top, rect, credit_due, *samples);
     for (uint32_t pixels = contents >> 1; pixels > 0; --pixels) {
       const uint32_t head = reader.get<uint16_t>();
       const Pixel pixel = pixel_at(head, top, rect);
@@ -199,7 +204,10 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums, std::span<u
         uint32_t& due = credit_due[number_in(rect, pixel)];
         if (credit > due || due == 0) throw BadInput("a pixel got more credit than went out");
         due -= static_cast<uint32_t>(credit);
-        if (due == 0 && samples != nullptr) samples->settle(number_in(rect, pixel), sums.at(pixel));
+        if (due == 0 && has_samples) {
+          samples->settle(number_in(rect, pixel), sums.at(pixel));
+          std::for_each_n(sums.at(pixel), sums.channel_count(), require_in_range);
+        }
       }
       Sum* own = sums.at(pixel);
       for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(own[i]);

@@ -63,8 +63,8 @@ class ResultMerger {
   // Appends the records, and starts afresh. Returns false if there were none.
   bool take(Bytes& records);
   size_t memory() const {
-    return allocated_bytes(sums_, credits_, channels_, touched_, clamped_, samples_, split_,
-                           split_records_);
+    return allocated_bytes(sums_, first_sums_, credits_, channels_, touched_, clamped_, samples_,
+                           split_, split_records_);
   }
 
  private:
@@ -92,7 +92,10 @@ class ResultMerger {
   PixelRect window_;
   FilmLayout layout_;
   IndirectClamp clamp_;
+  // Only the pixels that have results have sums, so they take no more room than a piece's.
   std::vector<Sum> sums_;
+  uint32_t sums_in_use_ = 0;
+  std::vector<uint32_t> first_sums_;  // Where those of each such pixel are.
   std::vector<uint32_t> credits_;
   std::vector<uint8_t> channels_;  // How many of each pixel's channels are in use.
   std::vector<uint16_t> touched_;

@@ -3,6 +3,7 @@
 #include <boost/container/static_vector.hpp>
 
 #include "protocol/wire/sparse_record.h"
+#include "render/frame.h"
 #include "render/path/impossible_ray.h"
 #include "scene/primitives/kinds.h"
 
@@ -20,6 +21,46 @@ enum FirstParts : uint8_t { kIsShadow = 1, kHasInstances = 2 };
 // The first part of each record that may follow a ray.
 constexpr uint8_t kHasErrandAfter = 1;
 
+[[noreturn, gnu::noinline]] void refuse(const char* complaint) { throw ImpossibleRay(complaint); }
+
+// Runs the checks that a record lists. Those that take a frame are left out if there is none.
+struct Judge {
+  void operator()(const char* complaint, const auto& test) const {
+    if constexpr (requires { test(); }) {
+      if (!test()) refuse(complaint);
+    } else {
+      if (frame != nullptr && !test(*frame)) refuse(complaint);
+    }
+  }
+
+  const Frame* frame;
+};
+
+bool has_group(const LightLabel& label, const Frame& frame) {
+  return label.group < frame.film.groups().names().size();
+}
+
+bool is_within_depth(const PathRay& path, const Frame& frame) {
+  const auto is_within = [&](VertexKind kind) {
+    return path.depth(kind) <= depth_limit(frame.shot, kind);
+  };
+  // A minor vertex may cast a shadow ray that is retraced, though the shot has no bounces.
+  return path.role == PathRay::Role::kRetrace ||
+         (is_within(VertexKind::kSurface) && is_within(VertexKind::kFibre) &&
+          is_within(VertexKind::kCollision));
+}
+
+bool is_possible(const WalkState& walk) {
+  return walk.step <= WalkState::kMostSteps && walk.length >= 0 &&
+         walk.leg <= WalkState::Leg::kReturn && walk.is_inside_out <= 1 && walk.looks_beyond <= 1 &&
+         is_finite(walk.start) && is_finite(walk.start_excess);
+}
+
+bool is_somewhere(const Ray& ray) { return is_finite(ray.origin) && is_finite(ray.direction); }
+bool is_somewhere(const Pose& pose) {
+  return is_finite(pose.to_object) && is_finite(pose.position);
+}
+
 // How far a ray has got in its search.
 struct Progress {
   static Progress of(const Cursor& cursor, RayRecord::Instances instances) {
@@ -34,6 +75,7 @@ struct Progress {
     part.always(low(site));
     part.when(clear != kInfinity, high(clear));
     part.if_set(low(clear));
+    part.check_whole("a ray has searched to no distance", [&] { return !std::isnan(clear); });
   }
 
   Site site = 0;
@@ -43,6 +85,9 @@ struct Progress {
 
 // Each `describe` is the one list of a record's fields: see sparse_record.h. A ray is a
 // reference when it is read or written, since a copy would cost more than the rest.
+//
+// A field that has no check may have any value, at worst to the harm of its own pixel, or else it
+// names something in the scene. That is checked where it is looked up, by the worker that has it.
 template <typename Path = PathRay&>
 struct PathRecord {
   using Whole = PathRecord<PathRay>;
@@ -52,37 +97,68 @@ struct PathRecord {
     part.always(path.key);
     part.when(path.has_gone_on(), low(path.bounce), path.ray.origin, path.ray.direction,
               path.throughput, path.pdf, path.cone_width, path.cone_spread, path.receiver_normal);
+    part.check("a ray is nowhere", [&](const Frame&) { return is_somewhere(path.ray); });
     part.when(has_hit, hit.id, hit.shape, hit.distance, low(hit.site), low(hit.primitive));
+    part.check("a ray's hit is at no distance", [&] { return !std::isnan(hit.distance); });
     part.when(is_listed, low(hit.instance));
 
     part.if_set(high(hit.site), high(hit.primitive), high(hit.instance));
     part.if_set(high(search.site));
     part.if_set(path.ray.excess);
+    part.check("a ray is nowhere", [&](const Frame&) { return is_finite(path.ray.excess); });
     part.if_set(path.states.shares, path.states.red);
     part.if_set(path.panes, path.charged_panes, high(path.bounce));
     part.if_set(path.behind);
+    part.check("a ray is from nowhere", [&](const Frame&) { return !std::isnan(path.behind); });
     part.if_set(path.role, path.retrace.distance, path.retrace.label.group);
+    part.check("a ray is of no known kind", [&] { return path.role < PathRay::Role::kCount; });
+    part.check("a ray ends at no distance",
+               [&](const Frame&) { return !std::isnan(path.retrace.distance); });
+    part.check("a ray's light is of no group that the shot has",
+               [&](const Frame& frame) { return has_group(path.retrace.label, frame); });
 
     part.when(path.retrace.label.is_indirect);
     part.if_set(path.retrace.label.blockers);
     part.if_set(path.solids);
+    part.check("a ray is in no medium that the shot has",
+               [&](const Frame& frame) { return frame.objects.has_solids(path.solids); });
     part.if_set(path.unlinked);
     part.if_set(path.lobe);
+    part.check("a ray is of no known kind", [&] { return path.lobe < Sight::kCount; });
     part.when(path.counted_lights.were_sampled);
     part.if_set(path.specular_share);
 
     part.when(has_hit && (!hit.is_primitive() || hit.primitive_kind != 0), hit.kind,
               hit.primitive_kind);
+    part.check("a ray's hit is of no known kind", [&] {
+      return hit.kind != Hit::Kind::kNothing && hit.kind <= Hit::Kind::kSky &&
+             hit.primitive_kind < Primitives::kCount;
+    });
+    part.check("a ray has hit a light that the shot lacks", [&](const Frame& frame) {
+      return !hit.is_shot_light() || hit.primitive < frame.lights.areas().size();
+    });
     part.if_set(path.counted_lights.glass_count, path.counted_lights.first_glass);
     part.if_set(path.counted_lights.more_glass);
     part.if_set(path.fibres);
     part.if_set(path.collisions);
     part.if_set(path.walks);
     part.when(path.walk.step > 0, path.walk);
+    part.check("a ray is on a step that no walk takes",
+               [&](const Frame&) { return is_possible(path.walk); });
     part.when(path.retrace.label.has_small_credit);
     part.if_set(path.crossings);
     part.when(path.leaves_fibre);
     part.if_set(path.states.others);
+
+    part.check_whole("a ray has crossed too many panes", [&] {
+      return path.crossings <= kMostCrossings &&
+             path.panes + path.minor_vertices() <= min<uint32_t>(path.bounce, PathRay::kMostPanes);
+    });
+    part.check_whole("a ray has bounced too often",
+                     [&](const Frame& frame) { return is_within_depth(path, frame); });
+    part.check_whole("a ray has left no object that the shot has", [&](const Frame& frame) {
+      return frame.objects.has_classes(path.unlinked, path.counted_lights);
+    });
   }
 
   Progress search;
@@ -99,15 +175,23 @@ struct ShadowRecord {
   constexpr void describe(auto& part) {
     search.describe(part, true);
     part.always(shadow.key, shadow.ray.origin, shadow.ray.direction, shadow.light);
+    part.check("a ray is nowhere", [&](const Frame&) { return is_somewhere(shadow.ray); });
     part.when(shadow.distance != kInfinity, shadow.distance);
+    part.check("a ray ends at no distance",
+               [&](const Frame&) { return !std::isnan(shadow.distance); });
     part.when(shadow.label.is_indirect);
     part.if_set(shadow.label.group);
+    part.check("a ray's light is of no group that the shot has",
+               [&](const Frame& frame) { return has_group(shadow.label, frame); });
 
     part.if_set(high(search.site));
     part.if_set(shadow.ray.excess);
+    part.check("a ray is nowhere", [&](const Frame&) { return is_finite(shadow.ray.excess); });
     part.if_set(shadow.states.shares, shadow.states.red);
     part.when(shadow.met_sheets);
     part.if_set(shadow.step.lift, shadow.step.length);
+    part.check("a ray ends at no distance",
+               [&](const Frame&) { return !std::isnan(shadow.step.length); });
     part.if_set(shadow.label.blockers);
     part.when(shadow.label.has_small_credit);
     part.if_set(shadow.cut_threads);
@@ -126,6 +210,7 @@ struct InstancesRecord {
   constexpr void describe(auto& part) {
     part.when(has_errand_after);
     part.when(has_hit, hit.id, hit.pose);
+    part.check("a ray's instance is nowhere", [&](const Frame&) { return is_somewhere(hit.pose); });
     part.when(!hit.bounds.empty(), hit.bounds);
     part.if_set(hit.excess);
     part.when(hit.place != CarriedInstance::kCut, hit.place);
@@ -147,6 +232,8 @@ struct ErrandRecord {
     part.when(has_errand_after);
     part.always(errand.site, errand.entry);
     part.when(errand.clear != kInfinity, errand.clear);
+    part.check_whole("a ray has an errand at no distance",
+                     [&] { return !std::isnan(errand.entry) && !std::isnan(errand.clear); });
     part.when(errand.place != Errand::kWholeSite, errand.place);
     part.when(errand.depth > 0, errand.depth, instance.id, instance.pose);
     // The receiver works the interval out from the bounds, if there are any.
@@ -176,9 +263,10 @@ void write_instances(Bytes& out, const Cursor& cursor, RayRecord::Instances inst
   }
 }
 
-void read_instances(ByteReader& reader, CarriedInstances& carried, Cursor& cursor, Hit& hit) {
+void read_instances(ByteReader& reader, const Judge& judge, CarriedInstances& carried,
+                    Cursor& cursor, Hit& hit) {
   InstancesRecord record;
-  sparse::read(reader, record);
+  sparse::read(reader, record, judge);
   if (record.has_hit) {
     hit.instance = carried.add(record.hit);
     hit.placement = Hit::Placement::kCarried;
@@ -188,7 +276,7 @@ void read_instances(ByteReader& reader, CarriedInstances& carried, Cursor& curso
   boost::container::static_vector<Errand, Errand::kMost> errands;
   for (bool has_more = true; has_more;) {
     ErrandRecord next;
-    sparse::read(reader, next);
+    sparse::read(reader, next, judge);
     if (errands.size() == Errand::kMost) throw ImpossibleRay("a ray has too many errands");
     errands.push_back(next.errand);
     has_more = next.has_errand_after;
@@ -231,34 +319,29 @@ bool RayRecord::is_shadow(const ByteReader& reader) {
   return !reader.empty() && (reader.rest()[0] & kIsShadow) != 0;
 }
 
-Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried) {
+Cursor RayRecord::read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried,
+                       const Frame* frame) {
   FERRY_ASSERT(!is_shadow(reader));
   path = {};
   PathRecord<> record{.path = path};
-  sparse::read(reader, record);
+  const Judge judge{frame};
+  sparse::read(reader, record, judge);
   hit = record.has_hit ? record.hit : Hit{};
   if (record.is_listed) hit.placement = Hit::Placement::kListed;
-  if (hit.kind > Hit::Kind::kSky || hit.primitive_kind >= Primitives::kCount)
-    throw ImpossibleRay("a ray's hit is of no known kind");
-  if (path.crossings > kMostCrossings ||
-      path.panes + path.minor_vertices() > min<uint32_t>(path.bounce, PathRay::kMostPanes))
-    throw ImpossibleRay("a ray has crossed too many panes");
-  if (path.role >= PathRay::Role::kCount || path.lobe >= Sight::kCount)
-    throw ImpossibleRay("a ray is of no known kind");
-  if (path.walk.step > WalkState::kMostSteps || !(path.walk.length >= 0))
-    throw ImpossibleRay("a ray is on a step that no walk takes");
   Cursor cursor = record.search.cursor();
-  if (record.search.has_instances) read_instances(reader, carried, cursor, hit);
+  if (record.search.has_instances) read_instances(reader, judge, carried, cursor, hit);
   return cursor;
 }
 
-Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried) {
+Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried,
+                       const Frame* frame) {
   FERRY_ASSERT(is_shadow(reader));
   shadow = {.distance = kInfinity};
   ShadowRecord<> record{.shadow = shadow};
-  sparse::read(reader, record);
+  const Judge judge{frame};
+  sparse::read(reader, record, judge);
   Cursor cursor = record.search.cursor();
-  if (Hit none; record.search.has_instances) read_instances(reader, carried, cursor, none);
+  if (Hit none; record.search.has_instances) read_instances(reader, judge, carried, cursor, none);
   return cursor;
 }
 
@@ -270,7 +353,7 @@ Cursor RayRecord::read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& 
 [[gnu::flatten]] void RayRecord::read_path(ByteView own_record, PathRay& blank) {
   ByteReader reader(own_record);
   PathRecord<> record{.path = blank};
-  sparse::read(reader, record);
+  sparse::read(reader, record, [](const char*, const auto&) {});
 }
 
 [[gnu::flatten]] uint64_t RayRecord::fingerprint(const PathRay& path) {

@@ -5,6 +5,8 @@
 
 namespace ferry {
 
+struct Frame;
+
 // A ray between two workers. Its first bytes say which parts follow, and so how long it is. A
 // camera ray takes 9, since its key is enough to make it again; a shadow ray 45 or more; and any
 // other 48 or more. docs/protocol.md has the parts.
@@ -29,9 +31,12 @@ struct RayRecord {
   static bool is_shadow(const ByteReader& reader);
   // These two decode a ray. If the cursor names no site, the hit is final, or there is no hit and
   // the ray has yet to be cast. A camera ray gets only its key. The ray's instances
-  // are added to `carried`, and the hit and the cursor refer to them there.
-  static Cursor read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried);
-  static Cursor read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried);
+  // are added to `carried`, and the hit and the cursor refer to them there. A ray that is to be
+  // traced must be read with its `frame`: only then is it checked in full.
+  static Cursor read(ByteReader& reader, PathRay& path, Hit& hit, CarriedInstances& carried,
+                     const Frame* frame = nullptr);
+  static Cursor read(ByteReader& reader, ShadowRay& shadow, CarriedInstances& carried,
+                     const Frame* frame = nullptr);
 
   // For a path that has gone on, with no hit, whose record stays in this process.
   static void write_path(Bytes& out, const PathRay& path);

@@ -10,6 +10,9 @@
 //   part.if_set(fields...)            They are sent unless all their bits are zero.
 //   part.when(condition, fields...)   They are sent if the writer finds it true. If the condition
 //                                     is a `bool` field, the reader sets that too.
+//   part.check(complaint, test)         If the part before it was sent, the reader passes these two
+//                                       to its `judge`. So what is left out costs no check.
+//   part.check_whole(complaint, test)   The same, whichever parts were sent.
 //
 // The record starts with a bit for each part that may be left out, seven to a byte, and an eighth
 // says that another byte follows. So list the commonest first; those that come after a record's
@@ -48,8 +51,14 @@ char* address_of(Half<Number, kOffset>& half) {
   return address_of(half.whole) + kOffset;
 }
 
+// Only a reader checks anything.
+struct Unchecking {
+  constexpr void check(const char* /*complaint*/, const auto& /*test*/) {}
+  constexpr void check_whole(const char* /*complaint*/, const auto& /*test*/) {}
+};
+
 // How long the records of one type are.
-class Sizes {
+class Sizes : public Unchecking {
  public:
   constexpr explicit Sizes(auto record) { record.describe(*this); }
 
@@ -105,7 +114,7 @@ uint64_t any_bits(const char* bytes) {
   return word;
 }
 
-struct Writer {
+struct Writer : Unchecking {
   void always(auto&&... fields) {
     ((std::memcpy(next, address_of(fields), kSizeOfAll<decltype(fields)>),
       next += kSizeOfAll<decltype(fields)>),
@@ -124,8 +133,10 @@ struct Writer {
   int count = 0;
 };
 
+template <typename Judge>
 struct Reader {
   void always(auto&&... fields) {
+    is_there = true;
     ((std::memcpy(address_of(fields), next, kSizeOfAll<decltype(fields)>),
       next += kSizeOfAll<decltype(fields)>),
      ...);
@@ -133,19 +144,25 @@ struct Reader {
   void if_set(auto&&... fields) { when(true, fields...); }
   template <typename Condition>
   void when(Condition&& condition, auto&&... fields) {
-    const bool is_there = (parts >> count++ & 1) != 0;
+    is_there = (parts >> count++ & 1) != 0;
     if constexpr (std::is_same_v<Condition, bool&>) condition = is_there;
     if (is_there) always(fields...);
   }
+  void check(const char* complaint, const auto& test) const {
+    if (is_there) judge(complaint, test);
+  }
+  void check_whole(const char* complaint, const auto& test) const { judge(complaint, test); }
 
+  const Judge& judge;
   const uint8_t* next;
   Parts parts;
   int count = 0;
+  bool is_there = true;  // Whether the latest part was.
 };
 
 // Hashes every field, whether or not it would be sent. Each word has a multiplier of its own, and
 // the products are added up in full, so that no step waits for the last.
-struct Hasher {
+struct Hasher : Unchecking {
   void always(auto&&... fields) { (add<kSizeOfAll<decltype(fields)>>(address_of(fields)), ...); }
   void if_set(auto&&... fields) { always(fields...); }
   void when(bool condition, auto&&... fields) { always(condition, fields...); }
@@ -177,7 +194,7 @@ template <typename Record>
 [[gnu::flatten]] void write(Bytes& out, Record& record) {
   std::array<uint8_t, sizeof(Parts) + 1 + sizeof(typename Record::Whole)> buffer;
   uint8_t* const fields = &buffer[sizeof(Parts) + 1];
-  Writer writer{fields};
+  Writer writer{{}, fields};
   record.describe(writer);
   const int last = (std::bit_width(writer.parts | 1) - 1) / kPartsInAByte;
   uint8_t* const head = fields - last - 1;
@@ -187,10 +204,11 @@ template <typename Record>
   append(out, {head, writer.next});
 }
 
-template <typename Record>
-[[gnu::flatten]] void read(ByteReader& bytes, Record& record) {
+template <typename Record, typename Judge>
+[[gnu::flatten]] void read(ByteReader& bytes, Record& record, const Judge& judge) {
   const Sizes::Head head = kSizesOf<Record>.read_head(bytes.rest());
-  Reader reader{bytes.take(head.bytes + head.field_bytes).data() + head.bytes, head.parts};
+  Reader<Judge> reader{judge, bytes.take(head.bytes + head.field_bytes).data() + head.bytes,
+                       head.parts};
   record.describe(reader);
 }
 

@@ -148,6 +148,7 @@ std::vector<TexelRead> Texturing::reads_of(int lane) const {
       if (purposes_[i].lane == lane) reads.push_back(reads_[i]);
     }
   }
+  source_.make_room_for(reads);
   return reads;
 }
 

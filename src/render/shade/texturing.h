@@ -22,6 +22,9 @@ class TexelSource {
   // Fills in the reads whose pages are available. Another MIP level is never substituted for the
   // rest.
   virtual void read(std::span<TexelRead> reads) = 0;
+  // These are the lookups of a hit that lacks a page. A source that has no room for them all may
+  // leave just one, which lacks its page.
+  virtual void make_room_for(std::vector<TexelRead>& /*reads*/) {}
 };
 
 // Eight surfaces after their textures.

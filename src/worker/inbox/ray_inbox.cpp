@@ -99,11 +99,18 @@ size_t RayInbox::rays_before(const Ticket& ticket, std::span<const uint32_t> lin
   for (const auto& [other, holding] : holdings_) {
     if (other == ticket.job) {
       for (uint32_t pass = 0; pass <= ticket.pass(); ++pass) rays += holding.rays_in_pass[pass];
-    } else if (std::find(lineup.begin(), place, other) != place) {
+    } else if (std::find(lineup.begin(), place, other) != place && !is_stalled(other)) {
       rays += ticket.pass() == 0 ? holding.rays_in_pass[0] : holding.rays;
     }
   }
   return rays;
+}
+
+size_t RayInbox::unstarted_paths() const {
+  size_t paths = 0;
+  for (const auto& [job, holding] : holdings_)
+    paths += is_stalled(job) ? 0 : holding.unstarted_paths;
+  return paths;
 }
 
 bool RayInbox::has_first_pass(uint32_t job) const {
@@ -137,10 +144,10 @@ void RayInbox::account(const Bundle& bundle, int sign) {
   holding.memory += sign * bundle.memory();
   holding.rays += sign * bundle.ray_count();
   holding.rays_in_pass[bundle.pass()] += sign * bundle.ray_count();
+  holding.unstarted_paths += sign * size_t{bundle.starts().paths};
   if (holding.memory == 0) holdings_.erase(bundle.job());
   memory_ += sign * bundle.memory();
   ray_count_ += sign * bundle.ray_count();
-  unstarted_paths_ += sign * size_t{bundle.starts().paths};
 }
 
 }  // namespace ferry

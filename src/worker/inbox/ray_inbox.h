@@ -41,13 +41,19 @@ class RayInbox {
   // `lineup`, and those of its own job in its pass or an earlier one.
   size_t rays_before(const Ticket& ticket, std::span<const uint32_t> lineup) const;
 
+  // Nothing of these jobs is being taken. So `unstarted_paths` leaves them out, and their rays come
+  // before no other job's.
+  void set_stalled_jobs(std::vector<uint32_t> jobs) { stalled_ = std::move(jobs); }
+  bool is_stalled(uint32_t job) const { return std::ranges::count(stalled_, job) > 0; }
+  size_t stalled_jobs() const { return stalled_.size(); }
+
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
   bool has_first_pass(uint32_t job) const;
   std::vector<uint32_t> jobs() const;
   size_t memory() const { return memory_; }
   size_t ray_count() const { return ray_count_; }
-  size_t unstarted_paths() const { return unstarted_paths_; }
+  size_t unstarted_paths() const;
 
  private:
   struct Key {
@@ -62,6 +68,7 @@ class RayInbox {
   struct Holding {
     size_t memory = 0;
     size_t rays = 0;
+    size_t unstarted_paths = 0;
     std::array<size_t, kNoPass> rays_in_pass{};
   };
 
@@ -73,7 +80,7 @@ class RayInbox {
   uint64_t turns_ = 0;
   size_t memory_ = 0;
   size_t ray_count_ = 0;
-  size_t unstarted_paths_ = 0;
+  std::vector<uint32_t> stalled_;
 };
 
 }  // namespace ferry

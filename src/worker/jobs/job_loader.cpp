@@ -327,7 +327,8 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
 }
 
 void JobLoader::keep_frame(Job& job, std::shared_ptr<const Frame> frame) {
-  job.frame_bytes = frame->lights.resident_bytes() + frame->shot.lights.size() * sizeof(Light);
+  job.frame_bytes = frame->lights.resident_bytes() + MemoryBudget::shot_bytes(frame->shot) +
+                    MemoryBudget::film_bytes(frame->shot, frame->film);
   job.loaded.frame = std::move(frame);
   std::erase_if(job.blobs, [&](const auto& entry) { return context_.blobs.has(entry.first); });
   for (const auto& [id, bytes] : job.blobs) {

@@ -25,7 +25,7 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
     --downloading;
     if (blob.value) {
       downloaded_bytes += (*blob.value)->size();
-      downloaded[id] = *blob.value;
+      downloaded.emplace(id, *blob.value);
     } else {
       has_failed = true;
       wanted.clear();
@@ -33,14 +33,20 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
     download_more();
   }
 
+  // A download that is too large to be cached is freed as soon as the replica has its own copy.
+  Bytes take(const BlobId& id) {
+    const auto found = downloaded.find(id);
+    if (found == downloaded.end()) return context.blobs.read(id);
+    const BlobFetcher::Blob blob = found->second;
+    if (blob->size() > context.budget.shot_cache) downloaded.erase(found);
+    return *blob;
+  }
+
   void assemble() {
     context.runtime.offload(
         Runtime::Pool::kDisk,
         [self = shared_from_this()] {
-          return self->scene->regions.load(self->region, [&](const BlobId& id) {
-            const auto blob = self->downloaded.find(id);
-            return blob != self->downloaded.end() ? *blob->second : self->context.blobs.read(id);
-          });
+          return self->scene->regions.load(self->region, [&](const BlobId& id) { return self->take(id); });
         },
         [self = shared_from_this()](const Result<std::shared_ptr<const ResidentRegion>>& result) {
           if (result.value && (*result.value)->geometry().blob().empty()) {
@@ -62,7 +68,7 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
   std::vector<pb::BlobRef> wanted;
   size_t downloading = 0;
   bool has_failed = false;
-  std::map<BlobId, BlobFetcher::Blob> downloaded;
+  std::multimap<BlobId, BlobFetcher::Blob> downloaded;
   uint64_t downloaded_bytes = 0;
 };
 

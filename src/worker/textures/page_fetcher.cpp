@@ -42,6 +42,7 @@ void PageFetcher::park(std::vector<ParkedHit> hits) {
   const ScopedActivity doing(Activity::kPaging);
   for (ParkedHit& hit : hits) {
     memory_ += hit.memory();
+    memory_by_job_[hit.ticket.job] += hit.memory();
     ++hits_;
     place(std::move(hit));
   }
@@ -52,6 +53,12 @@ void PageFetcher::release(const ParkedHit& hit) {
   FERRY_ASSERT(hits_ > 0 && hit.memory() <= memory_);
   memory_ -= hit.memory();
   --hits_;
+  if ((memory_by_job_[hit.ticket.job] -= hit.memory()) == 0) memory_by_job_.erase(hit.ticket.job);
+}
+
+size_t PageFetcher::waiting_memory(uint32_t job) const {
+  const auto found = memory_by_job_.find(job);
+  return found == memory_by_job_.end() ? 0 : found->second;
 }
 
 // Requests all the pages that the hit lacks, and queues the hit on one of them.
@@ -89,12 +96,14 @@ void PageFetcher::want_for_a_peer(const PageName& page, WorkerNumber server, boo
   ++waiting_peers_;
 }
 
-std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most) {
+std::shared_ptr<PageFetcher::Ready> PageFetcher::take_ready(size_t most, size_t most_bytes) {
   const ScopedActivity doing(Activity::kPaging);
   std::vector<ParkedHit> hits;
-  for (; !ready_.empty() && hits.size() < most; ready_.pop_front()) {
+  for (size_t bytes = 0; !ready_.empty() && hits.size() < most && bytes < most_bytes;
+       ready_.pop_front()) {
     const uint32_t job = ready_.front().ticket.job;
     if (!hits.empty() && job != hits.front().ticket.job) break;
+    bytes += allocated_bytes(ready_.front().reads);
     release(ready_.front());
     if (loader_.ready(job) != nullptr) hits.push_back(std::move(ready_.front()));
   }

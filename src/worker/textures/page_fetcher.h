@@ -41,12 +41,14 @@ class PageFetcher {
   void want_for_a_peer(const PageName& page, WorkerNumber server, bool is_urgent,
                        Runtime::Task done);
   void ask_more();
-  // Returns up to `most` hits of one job that is ready, or null if there are none.
-  std::shared_ptr<Ready> take_ready(size_t most);
+  // Returns up to `most` hits of one job that is ready, or null if there are none. It takes no more
+  // once their lookups have `most_bytes`.
+  std::shared_ptr<Ready> take_ready(size_t most, size_t most_bytes = SIZE_MAX);
   // Reports a source that has kept the job waiting for very long.
   void describe(uint32_t job, pb::JobReport& report) const;
 
   size_t waiting_memory() const { return memory_; }
+  size_t waiting_memory(uint32_t job) const;
   size_t waiting_hits() const { return hits_; }
 
  private:
@@ -101,6 +103,7 @@ class PageFetcher {
   size_t waiting_peers_ = 0;
   size_t hits_ = 0;
   size_t memory_ = 0;
+  std::map<uint32_t, size_t> memory_by_job_;  // Only for those that have hits here.
 };
 
 }  // namespace ferry

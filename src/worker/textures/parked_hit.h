@@ -17,7 +17,10 @@ struct ParkedHit {
   std::vector<TexelRead> reads;
   std::optional<CarriedInstance> instance;  // Set if the hit is in a part of a cut prototype.
 
-  size_t memory() const { return 2 * sizeof(ParkedHit) + allocated_bytes(reads); }
+  static size_t memory_with(const std::vector<TexelRead>& reads) {
+    return 2 * sizeof(ParkedHit) + allocated_bytes(reads);
+  }
+  size_t memory() const { return memory_with(reads); }
 };
 
 // The texels that parked hits have collected, which shading uses if the page has left the cache.

@@ -27,7 +27,7 @@ class CreditWindow {
   uint64_t room(PoolUse use, uint64_t jobs, bool is_spared) const {
     const uint64_t shared = is_spared && jobs > 1 ? max(size_, storable_) : size_;
     const uint64_t share = divide_up(shared, max<uint64_t>(jobs, 1));
-    return min(room_in_pool(most_, use, jobs),
+    return min(room_or_footing(most_, use, jobs),
                max(room_in_pool(size_, use, jobs), share - min(share, use.own)));
   }
 

@@ -89,16 +89,17 @@ bool Home::is_wanted(const Piece& piece) const {
 
 void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
   const Candidates candidates{lineup, inbox_.jobs_with_fewer(paths, lineup)};
+  const size_t jobs = sharers_with(lineup);
   const auto start_all_that_fit = [&](Task& task) {
-    while (inbox_.unstarted_paths() < paths) {
-      if (!start_paths(task, lineup.size())) return;
+    while (inbox_.unstarted_paths() < paths && !inbox_.is_stalled(task.ticket.job)) {
+      if (!start_paths(task, jobs)) return;
     }
   };
   for (auto next = startable_.begin();
        next != startable_.end() && inbox_.unstarted_paths() < paths;) {
     start_all_that_fit(tasks_.at(*next++));
   }
-  while (inbox_.unstarted_paths() < paths && credit_out_ < window_.most()) {
+  while (inbox_.unstarted_paths() < paths && credit_out_ < with_footings(window_.most(), jobs)) {
     Task* opened = open_task(candidates);
     if (opened == nullptr) return;
     start_all_that_fit(*opened);
@@ -110,14 +111,15 @@ void Home::feed(size_t paths, std::span<const uint32_t> lineup) {
 std::optional<Piece> Home::next_piece(const Candidates& candidates) {
   std::optional<Piece> piece = take_starved(candidates);
   if (!piece) piece = stealer_.take();
-  std::vector<Rank> wishes;
+  std::vector<WorkRank> wishes;
   for (size_t place = 0; place < candidates.lineup.size(); ++place) {
     if (!has_room_for(candidates.lineup[place], candidates.lineup)) continue;
     const JobId job = loader_.ready(candidates.lineup[place])->id;
     const bool is_swamped = place >= candidates.unswamped;
     if (!piece && (!is_swamped || scheduler_.next_pass(job) == 0)) piece = scheduler_.take(job);
     if (is_swamped) continue;
-    if (wishes.emplace_back(Rank{job, scheduler_.next_pass(job)}).pass != kNoPass && piece) break;
+    if (wishes.emplace_back(WorkRank{job, scheduler_.next_pass(job)}).pass != kNoPass && piece)
+      break;
   }
   stealer_.look_for_work(wishes, window_.size());
   return piece;
@@ -142,13 +144,13 @@ bool Home::owes_the_first_a_task(std::span<const uint32_t> lineup) {
 }
 
 bool Home::has_room_for(uint32_t job, std::span<const uint32_t> lineup) {
-  const size_t jobs = lineup.size();
+  const size_t jobs = sharers_with(lineup);
   const Holding& own = holdings_[job];
   const uint64_t most_tasks = kTasksPerThread * context_.options.threads;
   return room_in_window(job, jobs) > 0 &&
          (tasks_.size() < 2 || (job == lineup.front() && owes_the_first_a_task(lineup)) ||
-          (room_in_pool(most_tasks, {own.tasks, tasks_.size()}, jobs) > 0 &&
-           room_in_pool(context_.budget.units / 4, {own.sums_bytes, sums_bytes_}, jobs) > 0));
+          (room_or_footing(most_tasks, {own.tasks, tasks_.size()}, jobs) > 0 &&
+           room_or_footing(context_.budget.units / 4, {own.sums_bytes, sums_bytes_}, jobs) > 0));
 }
 
 uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
@@ -175,8 +177,10 @@ uint64_t Home::most_credit_for(uint32_t job) const {
 }
 
 Home::Task* Home::open_task(const Candidates& candidates) {
-  if (tasks_.size() >= kTasksPerThread * context_.options.threads) return nullptr;
-  if (tasks_.size() >= 2 && sums_bytes_ >= context_.budget.units / 4 &&
+  const size_t jobs = sharers_with(candidates.lineup);
+  if (tasks_.size() >= with_footings(kTasksPerThread * context_.options.threads, jobs))
+    return nullptr;
+  if (tasks_.size() >= 2 && sums_bytes_ >= with_footings(context_.budget.units / 4, jobs) &&
       !owes_the_first_a_task(candidates.lineup))
     return nullptr;
   std::optional<Piece> piece = next_piece(candidates);

@@ -112,6 +112,10 @@ class Home {
   std::optional<Piece> next_piece(const Candidates& candidates);
   std::optional<Piece> take_starved(const Candidates& candidates);
   bool has_room_for(uint32_t job, std::span<const uint32_t> lineup);
+  // How many jobs share the pools. A lineup leaves out those that are stalled.
+  size_t sharers_with(std::span<const uint32_t> lineup) const {
+    return lineup.size() + inbox_.stalled_jobs();
+  }
   bool owes_the_first_a_task(std::span<const uint32_t> lineup);
   uint64_t room_in_window(uint32_t job, size_t jobs);
   uint64_t most_credit_for(uint32_t job) const;

@@ -48,11 +48,11 @@ struct Piece {
 };
 
 // Orders the work of one job across the whole farm: an earlier pass goes first.
-struct Rank {
+struct WorkRank {
   JobId job = 0;
   uint32_t pass = kNoPass;
 
-  friend auto operator<=>(const Rank&, const Rank&) = default;
+  friend auto operator<=>(const WorkRank&, const WorkRank&) = default;
 };
 
 }  // namespace ferry

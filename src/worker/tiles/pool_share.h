@@ -20,6 +20,18 @@ constexpr uint64_t room_in_pool(uint64_t pool, PoolUse use, uint64_t jobs) {
   return min(max(common, reserved), below(pool, use.all));
 }
 
+// A job may have filled the pool while it was alone, and be blocked ever since. So the others
+// always have a footing, which may take the pool a quarter over its size.
+constexpr uint64_t with_footings(uint64_t pool, uint64_t jobs) {
+  return jobs > 1 ? pool + pool / 4 : pool;
+}
+constexpr uint64_t room_or_footing(uint64_t pool, PoolUse use, uint64_t jobs) {
+  const uint64_t most = with_footings(pool, jobs);
+  const uint64_t footing = divide_up(most - pool, max<uint64_t>(jobs, 1));
+  return max(room_in_pool(pool, use, jobs),
+             min(footing - min(footing, use.own), most - min(most, use.all)));
+}
+
 // Whether a pool is so full that `room_in_pool` may refuse a job.
 constexpr bool is_crowded(uint64_t pool, uint64_t used) { return used >= pool - pool / 4; }
 

@@ -166,7 +166,7 @@ pb::Response TileScheduler::serve(const pb::Steal& request) {
   }
   if (!request.claims().empty()) return response;
   const bool is_behind = share_left(job->id) > request.share_left();
-  const Rank bound{job->id, is_behind ? kNoPass : request.before_pass()};
+  const WorkRank bound{job->id, is_behind ? kNoPass : request.before_pass()};
   for (uint32_t paths = 0;
        paths < request.paths() && response.pieces_size() < kMaxPiecesInASteal;) {
     const std::optional<Piece> piece = give({thief, 1ms * request.piece_milliseconds()}, bound);
@@ -177,7 +177,7 @@ pb::Response TileScheduler::serve(const pb::Steal& request) {
   return response;
 }
 
-std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, Rank bound) const {
+std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, WorkRank bound) const {
   std::optional<Choice> best;
   const auto consider = [&](const Choice& choice) {
     if (choice.rank >= bound) return;
@@ -214,7 +214,8 @@ bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
 }
 
 bool TileScheduler::has_room_for(JobId job) const {
-  if (loader_.ready_by_id(job) == nullptr || !keeper_.has_room()) return false;
+  const LoadedJob* loaded = loader_.ready_by_id(job);
+  if (loaded == nullptr || !keeper_.has_room()) return false;
   PoolUse count{0, units_.size()};
   PoolUse bytes;
   for (const auto& [from, unit] : units_) {
@@ -229,9 +230,15 @@ bool TileScheduler::has_room_for(JobId job) const {
   const size_t jobs = context_.cluster.lineup.size();
   // Other jobs may have filled the room before this one came first, and their units now end slowly.
   const bool is_first = jobs > 0 && context_.cluster.lineup.front() == job_number(job);
-  return units_.size() < (is_first && count.own < 2 ? 4 : 2) ||
-         (room_in_pool(kUnitsPerThread * context_.options.threads, count, jobs) > 0 &&
-          room_in_pool(context_.budget.units / 4, bytes, jobs) > 0);
+  // A job's own memory has room for one unit, however large. See MemoryBudget::film_bytes.
+  const auto fits = [&] {
+    const uint64_t tile = MemoryBudget::tile_bytes(loaded->frame->shot, loaded->frame->film);
+    return count.own == 0 ||
+           bytes.own + tile <= max(context_.budget.units, 2 * MemoryBudget::kMostPieceBytes);
+  };
+  return (units_.size() < (is_first && count.own < 2 ? 4 : 2) && fits()) ||
+         (room_or_footing(kUnitsPerThread * context_.options.threads, count, jobs) > 0 &&
+          room_or_footing(context_.budget.units / 4, bytes, jobs) > 0);
 }
 
 // A small keeper has room for only a few units. Thieves ask for later jobs as soon as one is free,
@@ -246,7 +253,7 @@ bool TileScheduler::must_leave_room_for_the_first(JobId job) const {
          next->rank.job == first->id;
 }
 
-std::optional<Piece> TileScheduler::give(Taker taker, Rank bound) {
+std::optional<Piece> TileScheduler::give(Taker taker, WorkRank bound) {
   std::optional<Choice> choice = choose(taker, bound);
   if (!choice) return std::nullopt;
   if (choice->preference == Preference::kNewUnit) {
@@ -300,7 +307,7 @@ Piece TileScheduler::hand_out(const TileStateName& from, uint32_t index, WorkerN
 // As in a work-stealing deque, the home takes tiles from the front and thieves take them from the
 // back. Each thief keeps to the tiles that it has begun.
 std::set<TileScheduler::NextUnit>::const_iterator TileScheduler::unit_to_open(WorkerNumber taker,
-                                                                              Rank rank) const {
+                                                                              WorkRank rank) const {
   const auto front = next_units_.lower_bound({rank});
   if (taker == context_.cluster.number) return front;
   const auto back = std::prev(next_units_.lower_bound({{rank.job, rank.pass + 1}}));
@@ -322,12 +329,15 @@ TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
   if (end < shot.samples)
     next_units_.insert({{job, pass_of(end, shot.samples)}, next.position, next.tile, end});
 
-  // A small worker cuts smaller pieces, so that a piece's rays fit in its memory.
+  // A small worker cuts smaller pieces, so that a piece's rays fit in its memory. Its sums must fit
+  // in that of any home, and of each tracer that its rays come to.
   const PixelRect rect = film_tiles(shot.window()).rect(next.tile);
   const uint64_t paths =
       min(kPathsInAPiece, context_.budget.rays / kTypicalRayBytes / kRaysInAPath);
-  const auto rows = static_cast<uint32_t>(
-      clamp<uint64_t>(paths / rect.width() / (end - next.first), 1, rect.height()));
+  const uint64_t pixels =
+      min<uint64_t>(paths / (end - next.first),
+                    MemoryBudget::kMostPieceBytes / sizeof(Sum) / frame.film.channel_count());
+  const auto rows = static_cast<uint32_t>(clamp<uint64_t>(pixels / rect.width(), 1, rect.height()));
   const size_t tiles = max<size_t>(keeper_.own_tiles(job).size(), next.position + 1);
   const TileStateName from{job, next.tile, next.first};
   units_.try_emplace(

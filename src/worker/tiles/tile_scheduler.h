@@ -58,7 +58,7 @@ class TileScheduler {
  private:
   // A tile's next unit, of which no piece has been given out yet.
   struct NextUnit {
-    Rank rank;
+    WorkRank rank;
     uint32_t position = 0;  // The tile's place among this keeper's tiles.
     uint32_t tile = 0;
     uint32_t first = 0;
@@ -73,7 +73,7 @@ class TileScheduler {
     Instant given_at;
   };
   struct Unit {
-    Rank rank;
+    WorkRank rank;
     uint64_t bytes = 0;
     uint16_t age = 0;
     uint32_t end = 0;  // One past its last sample.
@@ -90,7 +90,7 @@ class TileScheduler {
     Duration piece_time{};
   };
   struct Choice {
-    Rank rank;
+    WorkRank rank;
     Preference preference = Preference::kSpeculation;
     TileStateName unit;
     uint32_t slot = 0;
@@ -100,14 +100,14 @@ class TileScheduler {
   void shelve_units_of_stopped_jobs();
   void plan_units(const LoadedJob& job);
   // Chooses a piece of `bound.job` from a pass before `bound.pass`.
-  std::optional<Choice> choose(Taker taker, Rank bound) const;
+  std::optional<Choice> choose(Taker taker, WorkRank bound) const;
   bool is_overdue(const Slot& slot, Taker taker) const;
   bool has_room_for(JobId job) const;
   bool must_leave_room_for_the_first(JobId job) const;
-  std::optional<Piece> give(Taker taker, Rank bound);
+  std::optional<Piece> give(Taker taker, WorkRank bound);
   std::optional<Piece> give_claimed(WorkerNumber thief, const Piece& piece);
   Piece hand_out(const TileStateName& from, uint32_t index, WorkerNumber taker);
-  std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, Rank rank) const;
+  std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, WorkRank rank) const;
   TileStateName open(const NextUnit& next, WorkerNumber taker);
 
   const WorkerContext& context_;

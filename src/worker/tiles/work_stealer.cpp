@@ -45,7 +45,7 @@ void WorkStealer::review() {
   std::erase_if(in_hand_, [&](const Piece& piece) { return !is_wanted(piece); });
 }
 
-void WorkStealer::look_for_work(std::span<const Rank> wishes, uint64_t window) {
+void WorkStealer::look_for_work(std::span<const WorkRank> wishes, uint64_t window) {
   const Instant now = context_.runtime.now();
   if (!in_hand_.empty() || wishes.empty()) return;
   if (!being_asked_.empty() && now < asked_at_ + kAnswerPatience)

@@ -30,7 +30,7 @@ class WorkStealer {
   // for, by priority, each with the pass that this worker's own tiles are in.
   // It asks for no more than fits in `window`, the credit that the home may have out. Pieces that
   // waited here would seem lost to their keepers, and be traced twice.
-  void look_for_work(std::span<const Rank> wishes, uint64_t window);
+  void look_for_work(std::span<const WorkRank> wishes, uint64_t window);
   std::optional<Piece> take();
   // Whether the piece's keeper could still use its result.
   bool is_wanted(const Piece& piece) const;

@@ -11,25 +11,8 @@ constexpr size_t kMostWaiting = 4096;
 // Once a turn's outbox holds this much, its long paths go back to the inbox. So neither its memory
 // nor its time grows with their depth, and backpressure reaches them as it does any ray.
 constexpr size_t kFullOutbox = 32768;
-
-// These check a ray from another worker against the shot.
-void check(const Frame& frame, const LightLabel& label) {
-  if (label.group >= frame.film.groups().names().size())
-    throw ImpossibleRay("a ray's light is of no group that the shot has");
-}
-
-void check(const Frame& frame, const PathRay& path) {
-  for (const VertexKind kind : {VertexKind::kSurface, VertexKind::kFibre, VertexKind::kCollision}) {
-    // A minor vertex may cast a shadow ray that is retraced, though the shot has no bounces.
-    if (path.role != PathRay::Role::kRetrace && path.depth(kind) > depth_limit(frame.shot, kind))
-      throw ImpossibleRay("a ray has bounced too often");
-  }
-  if (!frame.objects.has_solids(path.solids))
-    throw ImpossibleRay("a ray is in no medium that the shot has");
-  if (!frame.objects.has_classes(path.unlinked, path.counted_lights))
-    throw ImpossibleRay("a ray has left no object that the shot has");
-  check(frame, path.retrace.label);
-}
+// A path is long from its first minor vertex on, or after so many other vertices and panes.
+constexpr int kLongPathBounces = 12;
 
 // A path through fur, skin or smoke may make a thousand hops among a few regions, and an idle farm
 // waits for each. So in a turn of few rays, the hop of such a path counts as this many more visits.
@@ -106,6 +89,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   routes_ = &routes;
   listed_here_.fill(0);
   held_ = held;
+  parked_bytes_ = 0;
   straggler_rent_ = straggler_rent(bundles);
   const uint64_t evictions = regions_.evictions();
   try {
@@ -128,11 +112,11 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
     scene_->regions.update_top(output_.visits, caster_.take_traffic(), *this);
     output_.runs = outbox_.take();
     path_memo_.end_turn(false);
-  } catch (const Error& error) {
+  } catch (const std::exception& caught) {
     discard_rays();
-    output_ = lose_turn(bundles, error);
+    output_ = lose_turn(bundles, caught);
     // A damaged ray may have left its hit there.
-    if (kept_ && dynamic_cast<const ImpossibleRay*>(&error) != nullptr) kept_->clear();
+    if (kept_ && blames_a_ray(caught)) kept_->clear();
   }
   output_.reused_shadows += shadow_memo_.take_answered();
   regions_.let_go();
@@ -182,14 +166,12 @@ void BundleTracer::unpack(Attempt attempt, ByteView records) {
   std::optional<Scouted> last;
   for (ByteReader reader(records); !reader.empty(); run_waves_of(RayCaster::kWaveSize)) {
     if (RayRecord::is_shadow(reader)) {
-      const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried());
-      check(*frame_, shadow.label);
+      const Cursor cursor = RayRecord::read(reader, shadow, caster_.carried(), frame_.get());
       outbox_.note_crossing(attempt, shadow);
       resume(attempt, shadow, Cast::of_shadow(*frame_, shadow, cursor), shadows_);
       continue;
     }
-    const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried());
-    check(*frame_, path);
+    const Cursor cursor = RayRecord::read(reader, path, hit, caster_.carried(), frame_.get());
     outbox_.note_crossing(attempt, path);
     if (!path.has_gone_on() && cursor.site == kNoSite && hit.kind == Hit::Kind::kNothing) {
       resume_unborn(attempt, path.key, last);
@@ -247,7 +229,8 @@ void BundleTracer::add_to_wave(Attempt attempt, const PathRay& path, const Curso
 }
 
 bool BundleTracer::must_wait(const PathRay& path) const {
-  return path.minor_vertices() > 0 && outbox_.size() >= kFullOutbox;
+  const bool is_long = path.minor_vertices() > 0 || path.bounce + path.crossings > kLongPathBounces;
+  return (is_long && outbox_.size() >= kFullOutbox) || !has_room_to_park();
 }
 
 void BundleTracer::follow(Attempt attempt, const PathRay& path, TrailStep from) {
@@ -488,7 +471,22 @@ void BundleTracer::shade_landed() {
   landed_.clear();
 }
 
+bool BundleTracer::take_room_to_park(const std::vector<TexelRead>& reads) {
+  if (!has_room_to_park()) return false;
+  parked_bytes_ += ParkedHit::memory_with(reads);
+  return true;
+}
+
+// A hit with several lookups takes its room at once, for those of one wave could take megabytes.
+void BundleTracer::make_room_for(std::vector<TexelRead>& reads) {
+  if (reads.size() <= 1 || take_room_to_park(reads)) return;
+  const auto has_texels = [](const TexelRead& read) { return read.texels.has_value(); };
+  reads = std::vector{std::ranges::min(reads, {}, has_texels)};
+}
+
 void BundleTracer::park(Attempt attempt, Landing& landing) {
+  if (landing.reads.size() == 1 && !take_room_to_park(landing.reads))
+    return forward(attempt, self_, *landing.path, Cast::of_path(landing.path->ray, landing.hit));
   outbox_.note_crossing(attempt, *landing.path);
   output_.parked.push_back(
       {outbox_.ticket(attempt), *landing.path, landing.hit, std::move(landing.reads)});

@@ -25,6 +25,7 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   bool serves(const LoadedJob& job) const override { return job.frame == frame_; }
   uint64_t memory() const override;
   CastMeter& meter() override { return caster_.meter(); }
+  void set_room_to_park(uint64_t bytes) override { room_to_park_ = bytes; }
   TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
                     const HeldTexels* held) override;
 
@@ -79,6 +80,8 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   void land_guest(Attempt attempt, const PathRay& path, const Hit& hit);
   void relight_followers();
   void shade_landed();
+  bool has_room_to_park() const { return parked_bytes_ <= room_to_park_; }
+  bool take_room_to_park(const std::vector<TexelRead>& reads);
   void park(Attempt attempt, Landing& landing);
   const CarriedInstance* instance_to_search_first(const Landing& landing);
   void discard_rays();
@@ -90,6 +93,7 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   SiteGeometry geometry_of(const Hit& hit) override;
   void release_geometry() override { regions_.release(); }
   void read(std::span<TexelRead> reads) override;
+  void make_room_for(std::vector<TexelRead>& reads) override;
 
   const uint32_t job_;
   const std::shared_ptr<LoadedScene> scene_;
@@ -111,6 +115,8 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   // Instances that a ray has left in this turn with no need to hop. A path in a cloud asks often.
   std::array<uint64_t, 32> listed_here_{};
   const HeldTexels* held_ = nullptr;
+  uint64_t room_to_park_ = UINT64_MAX;
+  uint64_t parked_bytes_ = 0;  // In this turn.
   Wave<PathRay> paths_;
   Wave<PathRay> cast_paths_;  // The last wave of those, which are shaded where they lie.
   Wave<PathRay> landed_;      // Other paths whose hits are final.

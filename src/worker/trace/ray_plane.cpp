@@ -17,9 +17,9 @@ constexpr Duration kShortTurnSpacing = 4ms;
 // An artist waits for the first pass, so turns stay short for this long after one of its rays.
 constexpr Duration kPreviewHurry = 500ms;
 
-// The jobs that are ready, in the order in which to take their work.
-std::vector<uint32_t> previews_first(const JobLoader& loader, auto has_first_pass_work) {
-  std::vector<uint32_t> lineup = loader.lineup();
+// Puts some jobs that are ready in the order in which to take their work.
+std::vector<uint32_t> previews_first(const JobLoader& loader, std::vector<uint32_t> lineup,
+                                     auto has_first_pass_work) {
   if (lineup.size() < 2) return lineup;
   std::vector<JobInLine> line;
   for (const uint32_t number : lineup) {
@@ -135,20 +135,46 @@ bool RayPlane::has_room_to_park() const {
   return pages_.waiting_memory() <= context_.budget.parked_rays();
 }
 
+uint64_t RayPlane::memory_of_a_turn() const {
+  return context_.budget.tracers / (uint64_t{2} * context_.options.threads);
+}
+
+// How much one of the job's turns may park. A job whose pages do not come fills the pool, and must
+// not stop the others. So they share half as much again, which their turns take in small parts.
+uint64_t RayPlane::room_to_park(uint32_t job) const {
+  if (has_room_to_park()) return memory_of_a_turn();
+  const uint64_t share =
+      context_.budget.parked_rays() / 2 / max<size_t>(context_.cluster.lineup.size(), 1);
+  const uint64_t left = share - min<uint64_t>(share, pages_.waiting_memory(job));
+  return min(memory_of_a_turn(), divide_up<uint64_t>(left, context_.options.threads));
+}
+
+// The rays of the others stay in the inbox, where they must hold up nobody's.
+std::vector<uint32_t> RayPlane::jobs_that_may_park() {
+  std::vector<uint32_t> going;
+  std::vector<uint32_t> stalled;
+  for (const uint32_t job : loader_.lineup())
+    (room_to_park(job) > 0 ? going : stalled).push_back(job);
+  inbox_.set_stalled_jobs(std::move(stalled));
+  return going;
+}
+
 bool RayPlane::start_turn() {
-  const bool may_park = has_room_to_park();
+  const std::vector<uint32_t> jobs = jobs_that_may_park();
   const auto has_pieces = [&](const LoadedJob& job) { return home_.has_first_pass_work(job.id); };
-  if (may_park) home_.feed(paths_in_a_turn(), previews_first(loader_, has_pieces));
-  const std::vector<uint32_t> lineup = previews_first(
-      loader_, [&](const LoadedJob& job) { return inbox_.has_first_pass(job_number(job.id)); });
+  if (!jobs.empty()) home_.feed(paths_in_a_turn(), previews_first(loader_, jobs, has_pieces));
+  const std::vector<uint32_t> lineup = previews_first(loader_, jobs, [&](const LoadedJob& job) {
+    return inbox_.has_first_pass(job_number(job.id));
+  });
   const auto rays_of = [&](uint32_t job) { return rays_in_a_turn(job, lineup); };
-  if (const std::shared_ptr<PageFetcher::Ready> parked = pages_.take_ready(2 * paths_in_a_turn())) {
+  if (const auto parked = pages_.take_ready(2 * paths_in_a_turn(), memory_of_a_turn() / 2)) {
     const uint32_t job = parked->hits.job();
+    const bool may_park = std::ranges::count(jobs, job) > 0;
     trace(*loader_.ready(job),
           may_park ? inbox_.take(rays_of, std::array{job}) : std::vector<Bundle>(), parked);
     return true;
   }
-  if (!may_park || !inbox_.has_rays(1, lineup)) return false;
+  if (!inbox_.has_rays(1, lineup)) return false;
   if (!has_a_full_turn(lineup) && !may_start_short_turn()) return false;
   std::vector<Bundle> bundles = inbox_.take(rays_of, lineup);
   const LoadedJob& job = *loader_.ready(bundles.front().job());
@@ -193,6 +219,9 @@ bool RayPlane::may_start_short_turn() {
 void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
                      const std::shared_ptr<PageFetcher::Ready>& parked) {
   const std::shared_ptr<Tracer> tracer = tracers_.begin_turn(job);
+  // Hits that have been parked may lack further pages, and must then keep the texels that they
+  // have.
+  tracer->set_room_to_park(parked ? memory_of_a_turn() : room_to_park(job_number(job.id)));
   size_t taken = 0;
   size_t started = 0;
   for (const Bundle& bundle : bundles) {

@@ -15,8 +15,9 @@ namespace ferry {
 // the compute threads in turns, and sends on what comes out.
 //
 // Its memory is bounded whatever the peers send, and it never stops reading, so rays that travel in
-// cycles among workers cannot deadlock. It stops tracing while too much is parked or waits to be
-// sent. All backpressure therefore ends in the inbox, which CongestionControl keeps short.
+// cycles among workers cannot deadlock. It stops tracing while too much waits to be sent, and stops
+// a job while too much of it is parked. All backpressure therefore ends in the inbox, which
+// CongestionControl keeps short.
 class RayPlane {
  public:
   RayPlane(const WorkerContext& context, JobStats& stats, JobLoader& loader, PageCache& page_cache,
@@ -48,6 +49,9 @@ class RayPlane {
   bool is_in_a_hurry() const;
   Wait cause_of_waiting() const;
   bool has_room_to_park() const;
+  uint64_t memory_of_a_turn() const;
+  uint64_t room_to_park(uint32_t job) const;
+  std::vector<uint32_t> jobs_that_may_park();
   bool start_turn();
   size_t paths_in_a_turn() const;
   size_t rays_in_a_turn(uint32_t job, std::span<const uint32_t> lineup) const;

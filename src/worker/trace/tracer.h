@@ -23,9 +23,13 @@ struct TraceOutput {
   bool error_is_final = false;
 };
 
+// Whether the exception is taken for the work of a ray that no path could make. All are that Ferry
+// has not thrown on purpose, so that a job which always causes one fails, and does not hang.
+bool blames_a_ray(const std::exception& caught);
+
 // Returns the output of a turn that failed. It is not known which of its rays were done, so all
 // their attempts are reported lost.
-TraceOutput lose_turn(std::span<const Bundle> bundles, const Error& error);
+TraceOutput lose_turn(std::span<const Bundle> bundles, const std::exception& caught);
 
 // Does one turn of a job's work on a compute thread. A worker uses BundleTracer. The simulator can
 // substitute a model, which lets it run frames of billions of paths.
@@ -40,6 +44,9 @@ class Tracer {
   virtual uint64_t memory() const = 0;
   // The loop may use this during a turn.
   virtual CastMeter& meter() = 0;
+  // A turn parks hits until they take this much memory. It then gives back, as rays for its own
+  // worker, the hits that lack a page and the paths that it has not cast.
+  virtual void set_room_to_park(uint64_t /*bytes*/) {}
   // `held` is null unless some of the rays are parked hits whose pages have arrived.
   virtual TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
                             const HeldTexels* held) = 0;

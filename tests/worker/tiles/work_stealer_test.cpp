@@ -21,7 +21,7 @@ class WorkStealerTest : public ::testing::Test {
   // Looks for work every millisecond, as a home with nothing to do might.
   void look_for(Duration duration, uint32_t own_pass = kNoPass) {
     for (; duration > 0ms; duration -= 1ms) {
-      thief_.stealer.look_for_work(std::array{Rank{kJob, own_pass}}, kWindow);
+      thief_.stealer.look_for_work(std::array{WorkRank{kJob, own_pass}}, kWindow);
       world_.run_for(1ms);
     }
   }
@@ -67,7 +67,7 @@ TEST_F(WorkStealerTest, UnderNewLightsClaimsThePieceThatItHadBefore) {
   const auto steal = [&](JobId job, const std::vector<uint32_t>& tiles) {
     busy_.trace(shot, tiles, {}, job);
     thief_.trace(shot, {}, {0}, job);
-    thief_.stealer.look_for_work(std::array{Rank{job}}, kWindow);
+    thief_.stealer.look_for_work(std::array{WorkRank{job}}, kWindow);
     world_.run_for(50ms);
     return thief_.stealer.take().value().tile;
   };
