@@ -6,7 +6,7 @@
 
 **Found by.** An independent review of the design.
 
-**Cause.** The board decoded a job's counts for as many tiles as its record said, and `Job::open` for as many as its shot has, outside its `try`.
+**Cause.** The board decoded a job's counts only if its record gave a number of tiles, and `Job::open` decoded them outside its `try`.
 
 **Fix.** `Job::open` takes such a job for one that it cannot read, and says so.
 

@@ -8,7 +8,7 @@
 
 **Cause.** `frame_bytes` counted the parser's memory, but not the `Shot` that it builds beside that. A loaded job counted neither keys nor lists. A replica kept all its downloads until it had copied them all.
 
-**Fix.** Both count `MemoryBudget::shot_bytes`. Workers grew by 52 MB for 60,000 points, 77 MB for 4,000 lights of 64 keys and 79 MB for 150,000 `objects`, and the estimates are now 66, 79 and 81 MB. A replica frees each large download once it is copied.
+**Fix.** Both count `MemoryBudget::shot_bytes`. Workers grew by 52 MB for 60,000 points, 77 MB for 4,000 lights of 64 keys and 79 MB for 150,000 `objects`, and the parser's terms are fitted to those figures. A replica frees each large download once it is copied.
 
 **Test.** `protocol.MemoryBudget.CountsTheKeysAndListsThatAShotKeeps`. The replica has none.
 

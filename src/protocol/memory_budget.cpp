@@ -15,7 +15,7 @@ constexpr uint64_t kMostSkyGridBytes = 1300 * kKilobyte;
 constexpr uint64_t kSkyGridBytesPerImageByte = 40;  // A grid is at least 32 cells each way.
 constexpr uint64_t kParsingFactor = 6;
 // What the parser takes beyond that for the records that have little text.
-constexpr uint64_t kParsedSettingBytes = 180;
+constexpr uint64_t kParsedSettingBytes = 220;
 constexpr uint64_t kParsedKeyBytes = 48;
 constexpr uint64_t kTileRecordBytes = 160;
 constexpr uint64_t kLeastKeptTiles = 1
@@ -24,6 +24,9 @@ constexpr uint64_t kMostKeptTiles = 1 << 20;  // A whole plan must fit in one me
 // A tile's unit, and its states and their copies: those that are added up, sent to the other
 // keeper, received from another, written to the disk, and developed for a client.
 constexpr uint64_t kTilesInHand = 8;
+
+// The spare room of a long list is never touched, and so takes no memory.
+uint64_t used_bytes(const auto&... lists) { return (std::span(lists).size_bytes() + ...); }
 
 uint64_t text_bytes(const std::string& text) {
   constexpr uint64_t kAllocationBytes = 24;
@@ -93,7 +96,7 @@ uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64
 }
 
 uint64_t MemoryBudget::shot_bytes(const Shot& shot) {
-  uint64_t bytes = allocated_bytes(shot.lights, shot.materials, shot.objects, shot.emitters);
+  uint64_t bytes = used_bytes(shot.lights, shot.materials, shot.objects, shot.emitters);
   for (const Light& light : shot.lights) bytes += light_bytes(light);
   for (const MaterialOverride& material : shot.materials) bytes += text_bytes(material.name);
   for (const ObjectSetting& object : shot.objects) bytes += text_bytes(object.name);

@@ -40,6 +40,7 @@ class ChargedTracer final : public Tracer {
   bool serves(const LoadedJob& job) const override { return real_.serves(job); }
   uint64_t memory() const override { return real_.memory(); }
   CastMeter& meter() override { return real_.meter(); }
+  void set_room_to_park(uint64_t bytes) override { real_.set_room_to_park(bytes); }
 
   TraceOutput trace(std::span<const Bundle> bundles, const Routes& routes,
                     const HeldTexels* held) override {

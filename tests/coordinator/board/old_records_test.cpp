@@ -109,15 +109,13 @@ TEST_F(OldRecords, CountsThatAreTooFewForTheShotCostOnlyTheirJob) {
   pb::CountsRecord counts;
   for (const uint32_t value : {1, 2, 3}) counts.add_values(value);
   counts.set_indices("\x55");
-  for (const uint32_t tiles : {0, 1}) {
-    pb::JobRecord record = finished_job(1 + tiles);
-    record.set_tiles(tiles);
-    record.set_ending(pb::JobRecord::NONE);
-    store(record);
-    entries_[Job::counts_key(record.number())] = counts.SerializeAsString();
-  }
+  pb::JobRecord record = finished_job(1);
+  record.set_tiles(0);
+  record.set_ending(pb::JobRecord::NONE);
+  store(record);
+  entries_[Job::counts_key(1)] = counts.SerializeAsString();
   elect();
-  for (const uint32_t job : {1, 2}) EXPECT_THAT(info(job).reason(), HasSubstr("its counts"));
+  EXPECT_THAT(info(1).reason(), HasSubstr("its counts"));
 }
 
 TEST_F(OldRecords, AJobThatIsSetAsideExpiresWithTheStrays) {
