@@ -18,8 +18,9 @@ import numpy.typing
 import OpenImageIO
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "system"))
-from made_scenes import Gltf, ball, camera, cube, glass, lambert, metal, moved, rotate, scale, square, translate
 from parade import parade
+
+from made_scenes import Gltf, ball, camera, cube, glass, lambert, metal, moved, rotate, scale, square, translate
 
 Json = dict[str, Any]
 Matrix = numpy.typing.NDArray[numpy.float64]

@@ -4,6 +4,7 @@ import pathlib
 
 import numpy
 import numpy.typing
+
 from usd_stages import BINDS, at, bound, material, prim, shader
 from usd_volumes import grid, smoke, volume
 
