@@ -12,6 +12,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [On a wrong or empty etcd, removing one scene destroyed the real farm's others](wrong-etcd-deletes-shared-blobs.md): `operator/wrong_etcd_deletes_shared_blobs`
+- [`--supersede` cancelled the frame of another file of the same name](supersede-cancels-another-source.md): `client/supersede_cancels_another_shot`
+- [Nodes deleted a user's files in `--data-dir`](nodes-delete-a-users-files.md): `operator/nodes_delete_a_users_files`
+- [A running farm whose folder was renamed lost pushes, and could not be stopped](moved-farm-loses-pushes.md): `operator/renamed_folder_loses_pushes`, `operator/renamed_farm_is_not_stopped`
 - [`remove NAME --images` deleted the image of someone who had submitted a file](removal-takes-a-files-image.md): `promises/removal_takes_a_submitted_files_image`
 - [A backup succeeded with none of its scenes in the store](backup-of-what-the-store-lacks.md)
 - [A job was acknowledged with its shot in one failure domain, if the other was lost during the submit](domain-lost-during-a-submit.md)
@@ -57,6 +61,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [`link/../x` was taken for another file](dots-after-a-link.md): `client/dots_after_a_link_read_another_file`
 - [`ferry bake a.usda b.usda` gave the second file the first's bindings](two-stages-swap-materials.md): `render/bake_of_two_stages_swaps_materials`
 - [Commands around the store said or did the wrong thing](store-commands-that-misled.md)
 - [A USD stage baked to another scene for each number of cores](stage-depends-on-cores.md): `client/stage_depends_on_cores`
@@ -355,6 +360,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [The manual's renewal of the certificate stopped coordinators that have `--etcd-user`](renewal-stops-etcd-user.md): `operator/renewal_stops_coordinators_with_etcd_user`
 - [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
 - [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
 - [Hundreds of workers could swamp a small store](workers-swamp-a-small-store.md)

@@ -8,7 +8,7 @@
 
 **Cause.** Two. The client left out a job's push if the farm held the scene under any name, so Bob's name was never given. And the leader spared a job only if the name that it came by was still in use, which a path never is.
 
-**Fix.** The push is left out only if the name already means the scene. The removal of a name spares every job that came by another name or by a path. Removing the id still takes them all. In the same way, nobody else may now supersede a job while it is being recorded.
+**Fix.** The push is left out only if the name already means the scene. A word that is both a folder here and the farm's name for it goes by that name: at first it gained the folder's own name too, which kept a removed scene on the disks in `full_disks.SmallDisks`. The removal of a name spares every job that came by another name or by a path. Removing the id still takes them all. In the same way, nobody else may now supersede a job while it is being recorded.
 
 **Test.** `scene_names.TwoNames`, and `JobBoard.NoOtherArtistSupersedesAJobWhileItIsBeingRecorded`. `released_farm` had relied on the bug to expire a job that came as a folder, and now removes that scene by its id.
 

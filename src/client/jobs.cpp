@@ -56,9 +56,11 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
   const std::string& artist = farm.caller().empty() ? request.artist() : farm.caller();
   uint32_t latest = 0;
   for (const pb::JobInfo& job : farm.jobs()) {
+    const bool by_source = job.source() != 0 && request.source() != 0;
     const bool by_name = !job.submitted_as().empty() && !request.scene_name().empty();
-    const bool same_scene =
-        by_name ? job.submitted_as() == request.scene_name() : job.scene() == request.scene();
+    const bool same_scene = by_source ? job.source() == request.source()
+                            : by_name ? job.submitted_as() == request.scene_name()
+                                      : job.scene() == request.scene();
     if (job.artist() == artist && same_scene && job.shot_name() == request.shot_name())
       latest = job.job();
   }

@@ -23,10 +23,11 @@ struct SceneOutline {
   SceneNames names;
   std::string name;  // In full, if the scene was found on a farm by a name.
   bool is_removed = false;
-  // These three are only for a scene on a farm.
+  // The rest are only for a scene on a farm.
   std::string label;  // What the farm calls it, even if it was found by its id.
   pb::BlobRef index;
-  bool name_was_removed = false;  // As in SubmitRequest.
+  bool name_was_removed = false;  // This and the next are as in SubmitRequest.
+  uint64_t source = 0;
 };
 
 }  // namespace ferry

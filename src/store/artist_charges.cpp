@@ -29,7 +29,8 @@ void ArtistCharges::restore(const std::map<BlobId, uint64_t>& blobs) {
   for (const Disk::Entry& mark : disk_.list(kFolder)) {
     const size_t dash = mark.name.find('-');
     const std::optional<BlobId> id = BlobId::parse(mark.name.substr(0, dash));
-    if (!id || !blobs.contains(*id)) {
+    if (!id) continue;
+    if (!blobs.contains(*id)) {
       disk_.remove(kFolder + "/" + mark.name);
       continue;
     }

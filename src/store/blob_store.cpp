@@ -33,7 +33,9 @@ std::string damaged_on_arrival(const BlobId& id) {
 }
 
 BlobStore::BlobStore(Disk& disk) : disk_(disk) {
-  for (const Disk::Entry& entry : disk.list("incoming")) disk.remove("incoming/" + entry.name);
+  for (const Disk::Entry& entry : disk.list("incoming")) {
+    if (const std::optional<BlobId> id = BlobId::parse(entry.name)) disk.remove(partial_name(*id));
+  }
   for (const Disk::Entry& entry : disk.list("blobs")) {
     if (const std::optional<BlobId> id = BlobId::parse(entry.name)) {
       listed_[*id] = entry.bytes;

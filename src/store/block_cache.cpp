@@ -19,7 +19,9 @@ std::string file_name(uint64_t number) { return "blocks/" + std::to_string(numbe
 
 BlockCache::BlockCache(Disk& disk, size_t most_blocks, uint64_t reserve)
     : disk_(disk), most_blocks_(most_blocks), reserve_(reserve) {
-  for (const Disk::Entry& entry : disk.list("blocks")) disk.remove("blocks/" + entry.name);
+  // By its own names alone, since the folder may have a user's files.
+  for (const Disk::Entry& entry : disk.list("blocks"))
+    disk.remove(file_name(std::strtoull(entry.name.c_str(), nullptr, 10)));
 }
 
 bool BlockCache::has(const Name& block) const {

@@ -67,6 +67,16 @@ File claim(const fs::path& root) {
   return std::move(*lock);
 }
 
+// Whether the open folder lives on, but no longer at its path. What was written there would not be
+// in it, and may be another worker's.
+bool has_moved(const File& folder) {
+  struct stat held {};
+  struct stat there {};
+  return fstat(folder.descriptor(), &held) == 0 && held.st_nlink > 0 &&
+         (stat(folder.path().c_str(), &there) != 0 || there.st_dev != held.st_dev ||
+          there.st_ino != held.st_ino);
+}
+
 // Machines made from one image share a machine id and device numbers, but never a boot id.
 uint64_t volume_of(const File& file) {
   std::string boot;
@@ -181,7 +191,7 @@ void LocalDisk::commit(const std::string& from, const std::string& to) {
 
 void LocalDisk::remove(const std::string& name) {
   const CallTimer::Call call(timer_);
-  unlink((root_ / name).c_str());
+  if (!has_moved(lock_)) unlink((root_ / name).c_str());
 }
 
 Disk::Space LocalDisk::space() const {
@@ -193,6 +203,7 @@ Disk::Space LocalDisk::space() const {
 }
 
 fs::path LocalDisk::prepare(const std::string& name) {
+  if (has_moved(lock_)) throw Failure("{}: has been moved or unmounted", root_.string());
   fs::path path = root_ / name;
   const fs::path folder = path.parent_path();
   const std::lock_guard lock(mutex_);

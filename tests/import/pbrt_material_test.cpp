@@ -211,6 +211,16 @@ TEST_F(PbrtMaterial, ANumberIsAnImagesAlphaUnlessThatIsAllOnes) {
   EXPECT_NEAR(roughness_of(tga), 0.2f, 1e-5f);
 }
 
+TEST_F(PbrtMaterial, APathThatGoesUpFromALinkIsAnotherImage) {
+  write_image("library/a.pfm", {{0}});
+  std::filesystem::create_directory(folder / "library/chair");
+  std::filesystem::create_symlink("library/chair", folder / "chair");
+  parameters(R"(Texture "a" "spectrum")" + image_ + R"(
+      Texture "b" "spectrum" "imagemap" "string filename" "chair/../a.pfm"
+      Material "diffusetransmission" "texture reflectance" "a" "texture transmittance" "b")");
+  EXPECT_EQ(sink->textures.size(), 2);
+}
+
 TEST_F(PbrtMaterial, ImagesOfOneNameInTwoFoldersStayApart) {
   write_image("other/a.pfm", {{0}});
   parameters(R"(Texture "a" "spectrum")" + image_ + R"(

@@ -141,6 +141,18 @@ TEST_F(LocalDiskTest, HasItsFolderToItselfAndKnowsWhoSharesItsVolume) {
 }
 
 // Opening a named pipe blocks until its other end is opened, which stands in for a hung disk.
+TEST(LocalDisk, OneThatWasMovedNeitherWritesNorDeletesAtItsOldPath) {
+  const TemporaryFolder folder;
+  LocalDisk moved(folder / "disk");
+  std::filesystem::rename(folder / "disk", folder / "elsewhere");
+  EXPECT_THROW(moved.write_at("blobs/a", 0, noise(3)), Failure);
+  LocalDisk successor(folder / "disk");
+  successor.write_at("blobs/a", 0, noise(3));
+  EXPECT_THROW(moved.commit("blobs/a", "blobs/b"), Failure);
+  moved.remove("blobs/a");
+  EXPECT_EQ(successor.list("blobs").size(), 1);
+}
+
 TEST(LocalDisk, TimesACallThatHangsWhileOthersGoThrough) {
   using namespace std::chrono_literals;
   const TemporaryFolder folder;

@@ -67,13 +67,16 @@ std::optional<pb::SceneInfo> scene_named(const pb::FarmInfo& farm, const std::st
   return std::nullopt;
 }
 
-void check_unambiguous(FarmClient& farm, const PushOrder& order) {
+// Whether the path is also the farm's name for this scene. Throws if it is that of another.
+bool is_also_its_name(FarmClient& farm, const PushOrder& order) {
   const std::string text = order.path;
-  if (is_plainly_a_path(text)) return;
+  if (is_plainly_a_path(text)) return false;
   const std::optional<pb::SceneInfo> other = scene_named(look_up_farm(farm), text);
-  if (!other || other->sources(0) == source_of(order)) return;
-  if (other->sources(0) == source_of({.path = order.path})) return;
-  if (SceneFolder::exists_at(text) && SceneFolder(text).index()->id().hex() == other->id()) return;
+  if (!other) return false;
+  if (other->sources(0) == source_of(order) ||
+      other->sources(0) == source_of({.path = order.path}) ||
+      (SceneFolder::exists_at(text) && SceneFolder(text).index()->id().hex() == other->id()))
+    return true;
   throw BadInput(
       "{0}: is here, and is also the name of another scene on the farm; give ./{0} for this one, "
       "or {1} for the farm's",
@@ -241,10 +244,12 @@ pb::SceneInfo push_from_disk(FarmClient& farm, const PushOrder& order) try {
 
 SceneOutline push_for_a_job(FarmClient& farm, const FarmOption& option, PushOrder order) {
   order.is_for_a_job = true;
-  check_unambiguous(farm, order);
+  if (is_also_its_name(farm, order)) order.name = order.path;
   const pb::SceneInfo pushed = push_from_disk(farm, order);
   SceneOutline scene = find_on_farm(farm, option, pushed.id());
   scene.name = pushed.name();
+  order.import.shutter.reset();  // It comes from the shot, which each try may change.
+  scene.source = source_of(order);
   if (std::ranges::count(pushed.names(), pushed.name()) == 0) {
     print_note("The name '{}' stays with another scene; `ferry push` would move it.\n",
                pushed.name());

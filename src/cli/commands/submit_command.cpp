@@ -84,6 +84,7 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
   pb::SubmitRequest request = options.order.request(frame);
   request.set_scene(scene.id);
   request.set_scene_name(scene.name);
+  request.set_source(scene.source);
   request.set_name_was_removed(scene.name_was_removed);
   request.set_shot(shot_to_json(chosen.shot));
   // The frame of a sequence is no try, so a later --supersede must not take it for one.
@@ -166,7 +167,7 @@ void add_submit_command(CLI::App& program) {
   command
       .add_flag(
           "--supersede", options->supersede,
-          "Cancel your previous try, if this one is accepted: your latest job on a scene of this "
+          "Cancel your previous try, if this one is accepted: your latest job on this file or "
           "name with the same --shot. A shot file goes by its name, without its folder")
       ->excludes("--frames");
   command.footer(

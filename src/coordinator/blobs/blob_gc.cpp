@@ -67,10 +67,12 @@ void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
   Verdict verdict{worker, offer.number()};
   if (spare.size() >= kMaxIdsPerCall) verdict.next_page_after = spare.back();
   std::map<WorkerNumber, std::vector<BlobId>> questions;
+  // What this etcd has let go of may belong to a scene that it does not know.
+  const bool knows_all = !context_.may_lack_records && !context_.farm.keeps_foreign_images();
   for (const BlobId& id : spare) {
     const bool makes_way = evicts_ && context_.store.has(id) && !is_in_use_(id);
     if (makes_way) context_.disks.note_eviction();
-    if (makes_way || (context_.holds.is_garbage(id) && !context_.may_lack_records)) {
+    if (makes_way || (context_.holds.is_garbage(id) && knows_all)) {
       verdict.condemned.push_back(id);
     } else if (const auto witnesses = directory_.witnesses(id, worker);
                witnesses.size() == membership_.most_copies() && questions.size() < kMaxWitnesses &&

@@ -470,6 +470,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_scene(record_.scene());
   info.set_scene_name(record_.scene_name().empty() ? scene_.record().name() : record_.scene_name());
   info.set_submitted_as(record_.scene_name());
+  info.set_source(record_.source());
   if (!scene_.record().allowed().empty()) info.set_allowed(scene_.record().allowed());
   info.set_samples(record_.samples());
   info.set_least_samples(record_.least_samples());

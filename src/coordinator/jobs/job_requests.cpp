@@ -25,6 +25,7 @@ uint64_t film_bytes(const Shot& shot) {
 void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& record) {
   record.set_scene(old.scene());
   record.set_scene_name(old.scene_name());
+  record.set_source(old.source());
   *record.mutable_shot() = old.shot();
   *record.mutable_images() = old.images();
   record.set_scene_images(old.scene_images());
@@ -52,6 +53,7 @@ pb::JobRecord outline_of(const pb::SubmitRequest& request) {
   } else {
     record.set_scene(request.scene());
     record.set_scene_name(request.scene_name());
+    record.set_source(request.source());
     *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
   }
   return record;

@@ -220,7 +220,8 @@ std::optional<Texture> TextureLibrary::image(const std::string& file_name, const
 
 // From the file's own name and not its folder's, so that it is the same wherever the scene is.
 AssetKey TextureLibrary::file_key(const std::filesystem::path& path, const Place& place) {
-  const auto [entry, is_new] = file_keys_.try_emplace(path.lexically_normal());
+  const bool goes_up = std::ranges::count(path, "..") > 0;  // After a link, that leads elsewhere.
+  const auto [entry, is_new] = file_keys_.try_emplace(goes_up ? path : path.lexically_normal());
   const std::string name = path.filename().string();
   if (is_new) {
     entry->second = hash_of(hash_text(name), namesakes_[name]++);

@@ -39,6 +39,15 @@ std::string file_of(const std::pair<uint64_t, uint32_t>& name, const BlobId& chu
   return fmt::format("{}/{}-{}-{}", kFolder, prefix_of(name.first), name.second, chunk.hex());
 }
 
+// The folder may have a user's files too.
+std::vector<Disk::Entry> list_chunks(const Disk& disk) {
+  std::vector<Disk::Entry> entries = disk.list(kFolder);
+  std::erase_if(entries, [](const Disk::Entry& entry) {
+    return !BlobId::parse(entry.name.substr(entry.name.rfind('-') + 1));
+  });
+  return entries;
+}
+
 BlobId key_of_charge(const std::string& file) { return BlobId::of(bytes_of(file)); }
 
 void remove_chunk(Disk& disk, ArtistCharges& charges, const std::string& file) {
@@ -153,7 +162,7 @@ BakeService::BakeService(const WorkerContext& context, Disk& disk, MemoryBroker&
       broker_(broker),
       receipts_(context, disk),
       summaries_(context, disk) {
-  has_strays_ = !disk.list(kFolder).empty();
+  has_strays_ = !list_chunks(disk).empty();
   lifetime_.every(context.runtime, 1s, [this] { review(); });
 }
 
@@ -408,7 +417,7 @@ void BakeService::remove_stray_chunks() {
         [this, any] { has_strays_ |= any; });  // Look again: removal may have failed.
   };
   context_.runtime.offload(
-      Runtime::Pool::kDisk, [&disk = disk_] { return disk.list(kFolder); }, remove);
+      Runtime::Pool::kDisk, [&disk = disk_] { return list_chunks(disk); }, remove);
 }
 
 }  // namespace ferry

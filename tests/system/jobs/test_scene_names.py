@@ -239,6 +239,13 @@ class Names(LibraryTest):
         seen = [(job["scene_name"], job["state"]) for job in map(self.status, (final, first_try))]
         self.assertEqual(seen, [("approved", "paused"), ("wip", "cancelled")])
 
+    def test_a_try_supersedes_only_one_from_the_same_source_file(self):
+        first = self.hold(self.source("sh010/lighting.pbrt", 1))
+        second = self.hold(self.source("sh020/lighting.pbrt", 2), "--supersede")
+        self.assertEqual(self.status(first)["state"], "paused")
+        self.detach(self.source("sh010/lighting.pbrt", 3), *TINY, "--supersede")
+        self.assertEqual([self.status(job)["state"] for job in (first, second)], ["cancelled", "paused"])
+
     def test_a_try_supersedes_only_one_from_the_same_shot_file(self):
         self.push("set", 1)
         for stem in ("a" * 60, "é" * 110):

@@ -12,7 +12,8 @@ namespace fs = std::filesystem;
 
 constexpr const char* kData = "member";
 constexpr const char* kPermissionToFound = "may-found";
-constexpr const char* kDraft = "draft";
+constexpr const char* kDraft =
+    "ferry-etcd-draft";  // It is deleted whole, so it must be nobody else's.
 constexpr const char* kToken = "token";
 
 LogEnd end_of(LogFollower follower) try { return follower.read_on(); } catch (const Error&) {

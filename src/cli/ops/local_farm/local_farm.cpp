@@ -90,10 +90,20 @@ bool is_warden_of(const Command& command, const FarmProcess& process) {
 // By their commands, since anyone may have restarted one, and its old pid may be a stranger's now.
 size_t stop_processes(const FarmRecord& farm, const fs::path& dir) {
   const bool is_a_copy = farm.dir != dir && fs::exists(FarmRecord::path_in(farm.dir));
-  if (is_a_copy) return 0;
+  // A copy of a farm, and one that was moved, have another's commands. Their logs tell them apart.
+  const auto find_own = [&](const auto& is_wanted) {
+    std::vector<RunningProcess> running = find_running(is_wanted);
+    std::erase_if(running, [&](const RunningProcess& process) {
+      const fs::path home = process.log().parent_path().parent_path();
+      std::error_code unreadable;
+      const bool has_a_home = !home.empty() && fs::exists(FarmRecord::path_in(home), unreadable);
+      return has_a_home ? home != dir : is_a_copy;
+    });
+    return running;
+  };
   size_t count = 0;
   for (const bool etcd : {false, true}) {
-    const std::vector<RunningProcess> running = find_running([&](const Command& command) {
+    const std::vector<RunningProcess> running = find_own([&](const Command& command) {
       return std::ranges::any_of(farm.processes, [&](const FarmProcess& process) {
         return (process.role == "etcd") == etcd && runs_as(command, process);
       });
@@ -106,8 +116,8 @@ size_t stop_processes(const FarmRecord& farm, const fs::path& dir) {
     return std::ranges::any_of(
         farm.processes, [&](const FarmProcess& process) { return is_warden_of(command, process); });
   };
-  stop_all(find_running(is_a_warden), kGrace);
-  remove_cgroups(farm);
+  stop_all(find_own(is_a_warden), kGrace);
+  if (!is_a_copy) remove_cgroups(farm);
   return count;
 }
 

@@ -133,6 +133,11 @@ void RunningProcess::signal(int number) const {
   if (is_there()) kill(pid, number);
 }
 
+fs::path RunningProcess::log() const {
+  std::error_code gone;
+  return fs::read_symlink(fmt::format("/proc/{}/fd/{}", pid, STDERR_FILENO), gone);
+}
+
 Command command_of(pid_t pid) {
   Command command;
   std::ifstream file(fmt::format("/proc/{}/cmdline", pid));

@@ -24,6 +24,8 @@ struct RunningProcess {
 
   // False once the process has released its files and ports, though it may be waiting to be reaped.
   bool is_there() const;
+  // Where the file of its standard error is now. It is empty if that cannot be seen.
+  std::filesystem::path log() const;
   void signal(int number) const;
 
   pid_t pid = 0;

@@ -1,0 +1,15 @@
+# `link/../x` was taken for another file
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `client/dots_after_a_link_read_another_file`.
+
+**How it showed.** Two textures of a pbrt file became one, and `ferry bake shot/chair/../set.usda` baked `shot/set.usda`.
+
+**Found by.** An independent tester of the clients.
+
+**Cause.** Paths were shortened by their text, and `..` after a link does not lead back.
+
+**Fix.** A texture's path that goes up is not shortened. A stage's path is resolved as far as its last `..`.
+
+**Test.** `PbrtMaterial.APathThatGoesUpFromALinkIsAnotherImage`.
+
+**Cost.** None.

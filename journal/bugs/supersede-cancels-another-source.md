@@ -1,0 +1,15 @@
+# `--supersede` cancelled the frame of another file of the same name
+
+**Status:** fixed. **Kind:** lost work. **Reproductions:** `client/supersede_cancels_another_shot`.
+
+**How it showed.** `sh020/lighting.usda` cancelled `sh010/lighting.usda`, and one `--camera` or `--time` another.
+
+**Found by.** An independent tester of the clients.
+
+**Cause.** A job knew its scene only by name, which is the file's stem.
+
+**Fix.** A job that comes as a file records the hash of its path and options, and two such jobs are compared by that.
+
+**Test.** `scene_names.Names`.
+
+**Cost.** Ten bytes in such a job's record.
