@@ -156,6 +156,12 @@ class Deployment(FerryTest):
             verdict = self.ferry("verify", copy, program="systemd-analyze")
             self.assertNotIn("ferry", verdict.stderr)
 
+    def test_systemd_outwaits_any_notice_that_a_worker_takes(self):
+        unit = (ROOT / "deploy/systemd/ferry-worker.service").read_text()
+        [seconds] = [line.split("=")[1] for line in unit.splitlines() if line.startswith("TimeoutStopSec=")]
+        worker = ["worker", "--data-dir", "data", "--coordinators", "127.0.0.1:1", "--memory", "1MB"]
+        self.assertIn("--notice", self.ferry(*worker, "--notice", int(seconds) - 1, expect=2).stderr)
+
     def test_a_slurm_task_is_reached_at_its_nodes_address_and_known_by_its_name(self):
         scontrol = """#!/bin/sh
             [ "$2" = hostnames ] && exec printf 'n1\\nn2\\nn3\\n'
