@@ -286,7 +286,7 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
         if (!workers.empty() || !context_.store.is_listed()) continue;
         membership_.require_writers();
       }
-      if (membership_.copies_among(workers) >= membership_.copies()) continue;
+      if (membership_.copies_among(workers) >= membership_.wanted_copies()) continue;
       directory_.require_room_for(image);
       *response.add_wanted()->mutable_blob() = image;
     }
@@ -325,6 +325,12 @@ void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   // A worker may have gone while the holders of the images were asked.
   if (board_.twin_of(submission.record) == nullptr) require_workers_for(submission);
   const auto record_job = [this, submission, reply](const std::string& error) {
+    // A shot that is not for etcd goes to the store, though no job waits for one in trouble.
+    const BlobId shot = blob_id(submission.record.shot());
+    const StoreCatalog& store = context_.store;
+    if (error.empty() && !submission.packed && store.exists() && store.trouble.empty() &&
+        !store.has(shot))
+      return await_storing(submission, {shot}, context_.runtime.now() + kCallTimeout, reply);
     if (!error.empty()) return reply.try_again(error);
     const pb::JobRecord* twin = board_.twin_of(submission.record);
     if (twin != nullptr) return show_job(twin->number(), reply);

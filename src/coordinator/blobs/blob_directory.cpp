@@ -237,7 +237,7 @@ void BlobDirectory::store_common(const std::shared_ptr<const Bytes>& blob, const
                                  const TransferDone& done) {
   const CopySet workers = choose_holders(name);
   if (workers.size() < membership_.copies()) return done("too few workers can write");
-  const auto storing = std::make_shared<Storing>(Storing{blob, name, done, membership_.copies()});
+  const auto storing = std::make_shared<Storing>(Storing{blob, name, done, workers.size()});
   storing->is_new_data = membership_.can_take_new_data();
   for (const WorkerNumber worker : workers) upload(storing, worker);
   hedge_later(storing, kMostHedges);

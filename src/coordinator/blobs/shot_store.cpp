@@ -34,7 +34,8 @@ void ShotStore::add(const pb::JobRecord& job) {
     const auto [entry, is_new] = blobs_.try_emplace(id, Blob{bytes});
     if (is_new) bytes_ += bytes;
     entry->second.jobs.emplace(place_of(job), job.number());
-    entry->second.is_for_the_store |= !job.transient() || id != blob_id(job.shot());
+    entry->second.is_for_the_store |=
+        !job.transient() || !is_for_etcd(job) || id != blob_id(job.shot());
   }
   Blob& shot = blobs_.at(blob_id(job.shot()));
   shot.is_shot = true;

@@ -70,7 +70,7 @@ class ShotStore {
 
     uint64_t bytes = 0;
     bool is_shot = false;
-    bool is_for_the_store = false;            // All are, but the shots of transient jobs.
+    bool is_for_the_store = false;            // All are, but transient jobs' small shots.
     std::string artist;                       // Of a shot's latest job.
     Instant next_recording = Instant::max();  // When to try, if etcd is to have it and does not.
     std::set<std::pair<uint32_t, uint32_t>> jobs;  // Their places and numbers.
