@@ -14,4 +14,4 @@
 
 **Cost.** If all workers get SIGTERM just after one has died, they end up to 10 s later.
 
-**Attempts to break it.** A last worker that is restarted by SIGTERM looks like one that has gone for good, and is not waited for.
+**Attempts to break it.** A last worker that is restarted by SIGTERM looked like one that had gone for good, and [was not waited for](restart-by-sigterm-loses-regions.md).

@@ -11,8 +11,7 @@ settled. The doctor found nothing, and no log named them.
 say so.
 
 **Fix.** The leader answers it with an empty plan, so it waits. If the name's holder goes on running, the leader logs both addresses, and the doctor
-warns of them. A new leader still gives the name to whichever it hears first. That can cost the holder's copies their place until they are made again,
-as the loss of a worker does.
+warns of them. A new leader [keeps the name for its holder](twin-takes-a-name-at-an-election.md).
 
 **Test.** `system.membership.Joining.test_workers_whose_name_is_taken_wait_and_are_reported`, which was seen to fail without the fix.
 

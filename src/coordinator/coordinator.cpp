@@ -24,7 +24,7 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   on_wire.on_notice = [this](const pb::Envelope& notice) {
     if (!notice.has_heartbeat()) return;
     election_->hear_of_term(notice.heartbeat().term());
-    if (!leader_) return election_->hear_orphan(notice.from(), 1ms * notice.heartbeat().unled_ms());
+    if (!leader_) return hear_orphan(notice.from(), notice.heartbeat());
     if (leader_->is_outranked_by(notice.heartbeat())) return election_->resign();
     leader_->hear(notice.from(), notice.heartbeat());
   };
@@ -53,6 +53,18 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
 }
 
 Coordinator::~Coordinator() = default;
+
+// A greeting travels as a plan would, so the worker's heartbeats show whether plans would arrive.
+void Coordinator::hear_orphan(const Address& worker, const pb::Heartbeat& heartbeat) {
+  const Transport& transport = endpoint_->transport();
+  const bool is_reachable = std::ranges::count(heartbeat.greeted_by(), transport.address()) > 0;
+  const Duration unled = election_->hear_orphan(worker, 1ms * heartbeat.unled_ms(), is_reachable);
+  if (is_reachable || unled < kLeastSilence || transport.backlog(worker) > 0) return;
+  pb::Envelope greeting;
+  greeting.mutable_plan()->set_incarnation(heartbeat.worker().incarnation());
+  greeting.mutable_plan()->mutable_padding()->resize(kPaddingBytes);
+  endpoint_->notify(worker, std::move(greeting));
+}
 
 void Coordinator::lead(const Election::Entries& entries) {
   if (entries.contains(Restorer::kKey)) {

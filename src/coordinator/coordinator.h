@@ -5,6 +5,7 @@
 #include "coordinator/common/reply.h"
 #include "coordinator/config/options.h"
 #include "protocol/api.pb.h"
+#include "protocol/control.pb.h"
 #include "store/metadata.h"
 
 namespace ferry {
@@ -30,6 +31,7 @@ class Coordinator {
   void handle(pb::ApiRequest request, Reply::Answer answer);
 
  private:
+  void hear_orphan(const Address& worker, const pb::Heartbeat& heartbeat);
   void lead(const std::map<std::string, std::string>& entries);
   pb::ApiResponse describe_self() const;
 

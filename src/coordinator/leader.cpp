@@ -266,7 +266,8 @@ bool Leader::settle() {
   bool all_reported = !context_.farm.has_gone_back();
   for (const auto& entry : membership_.known()) {
     const Membership::Member& member = membership_[entry.second];
-    all_reported = all_reported && ((member.is_up() && member.reported > 0) || member.is_gone);
+    const bool is_dead = member.is_gone && !member.rivalled_at;  // Or else it has only moved.
+    all_reported = all_reported && ((member.is_up() && member.reported > 0) || is_dead);
   }
   const bool is_surveyed = library_.survey();
   if (!farm_recorded_ || !is_surveyed ||

@@ -10,6 +10,9 @@ constexpr Duration kBeatPeriod = 400ms;
 constexpr int kEarlyBeatsInABurst = 4;
 // After this long without a plan, heartbeats go to every coordinator.
 constexpr Duration kLeaderSilence = 1s;
+// After this long a standby must show again that it can reach the worker.
+constexpr Duration kGreetingTime = 10s;
+constexpr size_t kMaxGreetings = 16;
 // Heartbeats are skipped above this backlog. It allows for a blob that the leader is reading.
 constexpr uint64_t kMaxBacklog = 4 * kBlobChunkBytes;
 // A page of reports has about this many tile states. Each job counts as kStatesForAJob more.
@@ -23,14 +26,19 @@ LeaderLink::LeaderLink(WorkerContext& context, Handlers handlers)
   lifetime_.every(context.runtime, kBeatPeriod / 4, [this] {
     if (context_.runtime.now() - last_beat_ >= kBeatPeriod) beat();
     if (may_go_) beat_soon();
-    // An election takes less than this.
-    if (context_.runtime.now() - std::max(last_plan_, started_) >= kSlowCallTimeout) go();
+    // With something to lose, it waits for a leader for as long as its notice lasts.
+    if (!has_data_ && context_.runtime.now() - std::max(last_plan_, started_) >= kSlowCallTimeout)
+      go();
   });
   beat_soon();
 }
 
 void LeaderLink::receive(const Address& from, const pb::Plan& plan) {
   if (plan.incarnation() != incarnation_) return;
+  if (plan.term() == 0) {
+    if (greetings_.size() < kMaxGreetings) greetings_[from] = context_.runtime.now();
+    return;
+  }
   const uint64_t farm = context_.cluster.farm;
   if (farm != 0 && plan.farm() != 0 && plan.farm() != farm) {
     if (!is_led()) start_afresh("its coordinators now lead another farm");
@@ -144,6 +152,7 @@ void LeaderLink::beat() {
   pb::Envelope envelope;
   pb::Heartbeat& heartbeat = *envelope.mutable_heartbeat();
   handlers_.describe_health(heartbeat);
+  has_data_ = heartbeat.disk_use().blobs() + heartbeat.disk_use().tiles() > 0;
   pb::WorkerRecord& self = *heartbeat.mutable_worker();
   self.set_name(options.name);
   self.set_domain(options.domain);
@@ -165,6 +174,9 @@ void LeaderLink::beat() {
   last_beat_ = context_.runtime.now();
   heartbeat.set_unled_ms(
       static_cast<uint32_t>(std::min<Duration>(last_beat_ - last_plan_, 1h) / 1ms));
+  std::erase_if(greetings_,
+                [&](const auto& entry) { return last_beat_ - entry.second >= kGreetingTime; });
+  for (const auto& entry : greetings_) heartbeat.add_greeted_by(entry.first);
   for (const Address& to : is_led() ? std::vector{context_.cluster.leader} : options.coordinators) {
     if (context_.endpoint.transport().backlog(to) < kMaxBacklog)
       context_.endpoint.notify(to, envelope);

@@ -69,6 +69,8 @@ class LeaderLink {
   const Instant started_ = context_.runtime.now();
   Instant last_beat_;
   Instant last_plan_;
+  std::map<Address, Instant> greetings_;  // From standbys, which find out if they can reach it.
+  bool has_data_ = true;                  // As of the last heartbeat.
   Instant early_beats_refilled_;
   Alarm next_beat_{context_.runtime, [this] { beat(); }};
   bool is_starting_afresh_ = false;

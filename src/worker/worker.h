@@ -18,7 +18,7 @@ class Worker {
   ~Worker();
 
   // Has the farm copy whatever only this worker has, or only those that are leaving. It calls back
-  // once that is done, or cannot be: no worker is staying, or there is no leader.
+  // once that is done, or cannot be: no worker is staying, or is likely to come back.
   void hand_over(std::function<void()> done);
   // Tells the leader that this worker is about to stop, so that nobody waits for a timeout.
   // `on_heard` may never be called.

@@ -66,6 +66,76 @@ TEST_F(Departures, WorkersWithNoticeWaitForALastOneThatIsRestarting) {
   EXPECT_EQ(fewest_at_a_departure_, 1);
 }
 
+TEST_F(Departures, WorkersWithNoticeWaitForALastOneThatWasStoppedToBeRebooted) {
+  const std::vector<Machine*> all = workers();
+  Worker& last = *all[5]->running->worker;
+  all[5]->running->process.run([&] { last.hand_over([&] { last.say_goodbye([] {}); }); });
+  run_for(2s);
+  farm_.crash(*all[5], Farm::Crash::kKill);
+  for (Machine* machine : std::span(all).first(5)) give_notice(*machine);
+  run_for(15s);
+  farm_.start(*all[5]);
+  EXPECT_TRUE(run_until([&] { return workers().size() == 1; }, 10s));
+  EXPECT_EQ(fewest_at_a_departure_, 1);
+}
+
+TEST_F(Departures, WorkersWithNoticeWaitForALeader) {
+  const std::vector<Machine*> all = workers();
+  restart_coordinators([&] {
+    for (Machine* machine : std::span(all).first(5)) give_notice(*machine);
+    run_for(14s);
+  });
+  EXPECT_EQ(workers().size(), 1);
+  EXPECT_EQ(fewest_at_a_departure_, 1);
+}
+
+TEST_F(Departures, AWorkerWithAnEmptyDiskWaitsForNoLeader) {
+  restart_coordinators([&] {
+    Machine& empty = farm_.add(Machine::Role::kWorker);
+    farm_.start(empty);
+    give_notice(empty);
+    EXPECT_TRUE(run_until([&] { return empty.gone; }, 11s));
+  });
+}
+
+TEST_F(Departures, ADeadWorkerHoldsUpNoHandoverUnderANewLeader) {
+  farm_.lose(worker(5));
+  run_for(15s);
+  farm_.crash(farm_.leader(), Farm::Crash::kKill);
+  const std::vector<Machine*> all = workers();
+  for (Machine* machine : std::span(all).first(4)) give_notice(*machine);
+  EXPECT_TRUE(run_until([&] { return workers().size() == 1; }, 5s));
+  EXPECT_EQ(fewest_at_a_departure_, 1);
+}
+
+TEST_F(Departures, AWorkerThatDiesWithTheLeaderIsSoonMadeUpFor) {
+  farm_.lose(worker(0));
+  farm_.crash(farm_.leader(), Farm::Crash::kKill);
+  ASSERT_EQ(fewest_copies(), 1);
+  EXPECT_TRUE(run_until([&] { return fewest_copies() == 2; }, 7s));
+}
+
+TEST_F(Departures, NewcomersThatNoCoordinatorReachesDeposeNoLeader) {
+  const uint64_t term = ask_about_the_farm().term();
+  Network::Cut& cut = farm_.network.cuts[0];
+  for (const Machine& machine : farm_.machines()) cut.from.insert(machine.name);
+  for (int count = 0; count < 7; ++count) {
+    Machine& newcomer = farm_.add(Machine::Role::kWorker);
+    cut.to.insert(newcomer.name);
+    farm_.start(newcomer);
+  }
+  run_for(30s);
+  const pb::FarmInfo farm = ask_about_the_farm();
+  EXPECT_EQ(farm.term(), term);
+  EXPECT_NE(farm.workers(6).trouble(), "");
+
+  // Nor do they keep a leader that cannot reach the sound ones.
+  Network::Cut& mute = farm_.network.cuts[1] = {.from = {farm_.leader().name}};
+  for (size_t index = 0; index < 6; ++index) mute.to.insert(worker(index).name);
+  run_for(30s);
+  EXPECT_EQ(ask_about_the_farm().term(), term + 1);
+}
+
 TEST_F(Departures, WorkersWithNoticeThatHaveYetToHearALeaderHandOverToo) {
   const std::vector<Machine*> all = workers();
   for (Machine* machine : std::span(all).first(5)) {
@@ -144,6 +214,14 @@ TEST_F(ThreeCopies, OutlastCollectionAndTheLossOfTwoWorkersTogether) {
   EXPECT_EQ(fewest_copies(), 3);
   for (int lost = 0; lost < 2; ++lost) farm_.lose(worker(0));
   run_for(10s);
+  EXPECT_EQ(fewest_copies(), 3);
+}
+
+TEST_F(ThreeCopies, AreThereBeforeAJobIsDone) {
+  for (size_t index : {0, 1}) worker(index).hardware.disk_time = 300ms;
+  order();
+  ASSERT_TRUE(run_until(
+      [&] { return job_.job() == orders_.back().job && job_.state() == pb::JobInfo::DONE; }, 60s));
   EXPECT_EQ(fewest_copies(), 3);
 }
 

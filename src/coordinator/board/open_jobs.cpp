@@ -7,13 +7,18 @@ namespace {
 
 constexpr Duration kKeptOpenAfterUse = 5s;
 constexpr uint64_t kMostFinishedWeight = 128 * JobLimits::kTilesOfAFrame;
-constexpr uint64_t kMostRepairWeight = 32 * JobLimits::kTilesOfAFrame;
+constexpr uint64_t kMostErrandWeight = 32 * JobLimits::kTilesOfAFrame;
+// A handover has a deadline, so it has enough images open to keep the disks busy between
+// heartbeats, however small they are.
+constexpr uint64_t kMostHandoverWeight = 96 * JobLimits::kTilesOfAFrame;
+constexpr uint64_t kMostHandovers = 512;
 // A repair that cannot be done makes way for others after this long, and is tried again later.
 constexpr Duration kRepairTime = 20s;
 constexpr Duration kRepairRetry = 60s;
 // In one tick the audit covers at most this many jobs, and this many tiles, which is eight 4K
 // frames. Opening a job costs as much as four audits of it.
 constexpr size_t kJobsPerTick = 64;
+constexpr size_t kJobsPerTickForALeaver = 512;  // It may go only after a whole round.
 constexpr int64_t kTilesPerTick = 65'536;
 constexpr int64_t kAuditsPerOpening = 4;
 constexpr size_t kViewsKept = 64;
@@ -22,6 +27,13 @@ constexpr size_t kViewsKept = 64;
 uint64_t weight_of(const Job& job) {
   return max<uint64_t>(job.record().tiles(), JobLimits::kTilesOfAFrame);
 }
+
+uint64_t weight_of(const Job& job, Job::Errand errand) {
+  if (errand != Job::Errand::kHandover) return weight_of(job);
+  return max<uint64_t>(job.record().tiles(), kMostHandoverWeight / kMostHandovers);
+}
+
+bool is_in_line(const Job& job) { return job.needs_tracing() && job.obstacle().empty(); }
 
 }  // namespace
 
@@ -34,7 +46,7 @@ void OpenJobs::make_room() {
   std::vector<Job*> closable;
   uint64_t weight = 0;
   for (const auto& [number, job] : open_) {
-    if (!job->can_close() || job->needs_attention()) continue;
+    if (!job->can_close() || job->errand() || is_in_line(*job)) continue;
     closable.push_back(job);
     weight += weight_of(*job);
   }
@@ -52,7 +64,7 @@ void OpenJobs::open(Job& job) {
   if (!open_.emplace(number, &job).second) return;
   if (job.is_evicted()) list_.add(job.id());
   job.open();
-  stays_[number].repair_deadline = context_.runtime.now() + kRepairTime;
+  stays_[number] = {};
   list_.set_open(number, true);
 }
 
@@ -64,8 +76,10 @@ void OpenJobs::close(Job& job) {
   }
   job.close();
   const uint32_t number = job.record().number();
+  const std::optional<Job::Errand> errand = stays_.at(number).errand;
   forget(number);
-  if (job.needs_attention()) retry_at_[number] = context_.runtime.now() + kRepairRetry;
+  if (errand && errand == job.errand() && errand != Job::Errand::kHandover)
+    retry_at_[number] = context_.runtime.now() + kRepairRetry;
   list_.set_open(number, false);
 }
 
@@ -89,18 +103,51 @@ void OpenJobs::audit(Job& job) {
   retry_at_.erase(job.record().number());
 }
 
+bool OpenJobs::has_a_place_for(Job::Errand errand) const {
+  const auto taken = weights_.find(errand);
+  return taken == weights_.end() ||
+         taken->second <
+             (errand == Job::Errand::kHandover ? kMostHandoverWeight : kMostErrandWeight);
+}
+
+void OpenJobs::give_a_place(const Job& job, Job::Errand errand) {
+  Stay& stay = stays_.at(job.record().number());
+  stay.errand = errand;
+  stay.repair_deadline = context_.runtime.now() + kRepairTime;
+  weights_[errand] += weight_of(job, errand);
+}
+
+// A job that has done one errand goes on to the next only if that has a place for it.
+bool OpenJobs::stays_open(const Job& job) {
+  const std::optional<Job::Errand> errand = job.errand();
+  if (!errand) return is_in_line(job);
+  const Stay& stay = stays_.at(job.record().number());
+  if (errand != stay.errand && has_a_place_for(*errand)) give_a_place(job, *errand);
+  return errand == stay.errand &&
+         (context_.runtime.now() < stay.repair_deadline || is_in_line(job));
+}
+
 void OpenJobs::close_some() {
   const Instant now = context_.runtime.now();
-  repairs_ = 0;
+  weights_.clear();
+  for (const auto& [number, job] : open_) {
+    if (job->has_ended() && job->is_tracing()) {
+      give_a_place(*job, Job::Errand::kRetrace);
+    } else if (const std::optional<Job::Errand> errand = stays_.at(number).errand) {
+      weights_[*errand] += weight_of(*job, *errand);
+    }
+  }
   std::vector<Job*> at_rest;
   for (const auto& [number, job] : open_) {
     Stay& stay = stays_.at(number);
-    if (!job->can_close()) stay.repair_deadline = now + kRepairTime;
     if (!job->has_ended()) stay.last_used = now;
-    if (job->has_ended() && job->needs_attention()) repairs_ += weight_of(*job);
-    if (tiles_left_ <= 0 || !job->can_close() || now - stay.last_used < kKeptOpenAfterUse) continue;
+    if (now - stay.last_used < kKeptOpenAfterUse) {
+      stay.errand.reset();  // It is open anyway, and may be for long.
+      continue;
+    }
+    if (tiles_left_ <= 0 || !job->can_close()) continue;
     audit(*job);
-    if (job->needs_attention() && now < stay.repair_deadline) continue;
+    if (stays_open(*job)) continue;
     at_rest.push_back(job);
     tiles_left_ -= job->record().tiles();
   }
@@ -120,7 +167,8 @@ uint32_t OpenJobs::find_first_accounted() const {
 
 void OpenJobs::audit_some() {
   auto next = all_.lower_bound(cursor_);
-  for (size_t seen = 0; seen < min(kJobsPerTick, all_.size()) && tiles_left_ > 0; ++seen) {
+  const size_t most = membership_.leaving().empty() ? kJobsPerTick : kJobsPerTickForALeaver;
+  for (size_t seen = 0; seen < min(most, all_.size()) && tiles_left_ > 0; ++seen) {
     if (next == all_.begin()) {
       next = all_.end();
       first_accounted_ = find_first_accounted();
@@ -130,12 +178,12 @@ void OpenJobs::audit_some() {
     if (job.is_open()) continue;
     if (job.place() < first_accounted_) job.summarize_accounts();
     audit(job);
-    if (!job.needs_attention() || repairs_ >= (job.is_urgent() ? 3 : 1) * kMostRepairWeight)
-      continue;
+    const std::optional<Job::Errand> errand = job.errand();
+    if (!errand || !has_a_place_for(*errand)) continue;
     const auto retry = retry_at_.find(number);
     if (retry != retry_at_.end() && context_.runtime.now() < retry->second) continue;
     open(job);
-    repairs_ += weight_of(job);
+    give_a_place(job, *errand);
     tiles_left_ -= kAuditsPerOpening * job.record().tiles();
   }
 }

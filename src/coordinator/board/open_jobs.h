@@ -10,7 +10,8 @@ namespace ferry {
 // A job is open until it has ended, and afterwards while clients read it or its tiles need repair.
 // When a worker comes or goes, the finished images are audited, a few in each tick. Those that are
 // short of copies are opened, a few dozen at a time, and their keepers then copy the tiles as they
-// do for any job. So a tick costs the same however many images the farm keeps.
+// do for any job. So a tick costs the same however many images the farm keeps. Each kind of errand
+// has places of its own, so that none waits for jobs that are stuck on another.
 class OpenJobs {
  public:
   OpenJobs(LeaderContext& context, const Membership& membership, std::map<uint32_t, Job>& all,
@@ -34,10 +35,14 @@ class OpenJobs {
   struct Stay {
     Instant last_used;
     Instant repair_deadline;
+    std::optional<Job::Errand> errand;  // That for which it has a place.
   };
 
   void open(Job& job);
   void close(Job& job);
+  bool has_a_place_for(Job::Errand errand) const;
+  void give_a_place(const Job& job, Job::Errand errand);
+  bool stays_open(const Job& job);
   void close_some();
   uint32_t find_first_accounted() const;
   void audit_some();
@@ -53,8 +58,8 @@ class OpenJobs {
   std::map<uint32_t, Instant> retry_at_;
   uint32_t first_accounted_ = 0;  // Jobs before this place keep only the sums of their accounts.
   uint32_t cursor_ = 0;           // The last job audited. The audit goes from new jobs to old.
-  uint64_t repairs_ = 0;          // The weight of the finished jobs that are open for repair.
-  int64_t tiles_left_ = 0;        // What is left of this tick's budget.
+  std::map<Job::Errand, uint64_t> weights_;            // Of the jobs that have places.
+  int64_t tiles_left_ = 0;                             // What is left of this tick's budget.
   std::deque<std::pair<std::string, Patches>> views_;  // Closed jobs' patches, newest first.
 };
 

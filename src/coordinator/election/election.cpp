@@ -169,17 +169,20 @@ void Election::note_leader(const Address& address) {
 
 // A busy leader may answer so slowly that its workers call the standbys too. `unled` stays short
 // then.
-void Election::hear_orphan(const Address& worker, Duration unled) {
+Duration Election::hear_orphan(const Address& worker, Duration unled, bool is_reachable) {
   const Instant now = runtime_.now();
   Orphan& orphan = orphans_.try_emplace(worker, Orphan{now}).first->second;
   orphan.since = std::max(orphan.since, now - unled);
   orphan.last_heard = now;
+  orphan.is_reachable = is_reachable;
+  return now - orphan.since;
 }
 
 // The leader may count workers that cannot hear it, so half of its number is enough.
 bool Election::has_many_orphans(size_t workers_led) const {
   const size_t orphans = std::ranges::count_if(orphans_, [](const auto& entry) {
-    return entry.second.last_heard - entry.second.since >= kDoubtSilence;
+    return entry.second.is_reachable &&
+           entry.second.last_heard - entry.second.since >= kDoubtSilence;
   });
   return 2 * orphans > workers_led;
 }

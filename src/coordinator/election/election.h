@@ -27,7 +27,7 @@ namespace ferry {
 // the time that it asks for beyond those, because etcd is slow or it has many records to parse.
 //
 // A leader needs both etcd and the workers. One that cannot reach etcd resigns, and one that many
-// workers cannot reach is replaced by a standby that they can reach.
+// workers cannot reach is replaced by a standby, if it and they can reach each other.
 //
 // Each etcd member keeps its last 10,000 transactions in memory, whatever their size. So the leader
 // holds their mean size down, by following a run of big ones with some that only raise the sequence
@@ -74,7 +74,9 @@ class Election {
   // Sets the number of workers that the leader publishes in its key.
   void set_workers(size_t workers) { workers_ = workers; }
   // Tells a standby of an orphan: a worker that has had no answer from any leader for `unled`.
-  void hear_orphan(const Address& worker, Duration unled);
+  // One that this coordinator cannot reach either is no reason to take over. Returns for how long
+  // it has been known here to have none.
+  Duration hear_orphan(const Address& worker, Duration unled, bool is_reachable = true);
 
  private:
   struct Pending {
@@ -85,6 +87,7 @@ class Election {
   struct Orphan {
     Instant since;
     Instant last_heard;
+    bool is_reachable = false;
   };
 
   void tick();

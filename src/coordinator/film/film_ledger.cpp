@@ -93,11 +93,12 @@ void FilmLedger::deal() {
   const std::vector<WorkerNumber> dealt = patches_.deal(homes);
   for (size_t place = 0; place < dealt.size(); ++place) {
     Tile& tile = tiles_[patches_.order()[place]];
-    if (best_count(tile) == samples_) continue;
+    if (best_count(tile) == samples_ || tile.keepers[0] == dealt[place]) continue;
     CopySet keepers;
     keepers.push_back(dealt[place]);
     for (uint32_t i = tile.keepers.contains(dealt[place]) ? 0 : 1; i < tile.keepers.size(); ++i) {
-      if (tile.keepers[i] != dealt[place]) keepers.push_back(tile.keepers[i]);
+      if (membership_.ring().are_neighbours(dealt[place], tile.keepers[i]))
+        keepers.push_back(tile.keepers[i]);
     }
     tile.keepers = keepers;
   }
@@ -140,6 +141,15 @@ CopySet FilmLedger::choose_keepers(uint32_t place, bool wait_for_the_absent) con
   const auto end = std::remove_if(incumbents.begin(), incumbents.end(),
                                   [&](WorkerNumber one) { return thing.reluctance(one) > 0; });
   incumbents.erase(end, incumbents.end());
+  // An old state is no reason to give the later ones to a stranger.
+  const auto first =
+      std::ranges::find_if(incumbents, std::bind_front(&Membership::can_write, &membership_));
+  if (!wait_for_the_absent && best < samples_ && first != incumbents.end()) {
+    const auto is_a_stranger = [&](WorkerNumber one) {
+      return !tile.keepers.contains(one) && !membership_.ring().are_neighbours(*first, one);
+    };
+    incumbents.erase(std::remove_if(first + 1, incumbents.end(), is_a_stranger), incumbents.end());
+  }
   return wanted_holders(thing, {incumbents.data(), incumbents.size()}, membership_);
 }
 
@@ -193,8 +203,11 @@ void FilmLedger::settle_keepers(std::vector<WorkerNumber>& stand_ins) {
                                 [](WorkerNumber) { return true; });
     if (best.size() == membership_.most_copies()) {
       tile.keepers = best;
-      // A drain may be counting on the spare copies.
-      tile.has_spares = ranked.size() > best.size() && membership_.leaving().empty();
+      // A drain may be counting on the spare copies. A tile that was moving when its job was
+      // cancelled is on two pairs, and must not be left with one of each.
+      tile.has_spares =
+          ranked.size() > best.size() && membership_.leaving().empty() &&
+          (recorded_[index] == samples_ || membership_.ring().are_neighbours(best[0], best[1]));
     }
     for (const WorkerNumber keeper : tile.keepers) {
       if (best.contains(keeper) || !membership_.can_write(keeper)) continue;
@@ -244,6 +257,17 @@ std::set<WorkerNumber> FilmLedger::laggards(bool blames_sources) const {
   return workers;
 }
 
+std::optional<FilmLedger::Copy> FilmLedger::last_copy(uint32_t tile) const {
+  if (!membership_.has_notices()) return {};
+  std::optional<Copy> last;
+  for (const Copy& copy : tiles_[tile].copies) {
+    if (copy.samples != recorded_[tile] || !membership_.is_up(copy.worker)) continue;
+    if (membership_.is_staying(copy.worker)) return {};
+    if (membership_[copy.worker].has_notice) last = copy;
+  }
+  return last;
+}
+
 // A keeper waits for any state that it is told of. So a shunned worker's is named only if no other
 // has the recorded count, or if that worker is still the first keeper, and so will not trace it
 // again.
@@ -251,6 +275,8 @@ FilmLedger::Copy FilmLedger::source_for(WorkerNumber worker, uint32_t tile) cons
   const Copy best = best_copy(tiles_[tile], [&](WorkerNumber other) { return other != worker; });
   // A state with no source is never fetched, and not traced either.
   if (is_stored(tile)) return {kNoWorker, samples_};
+  // A later state is no substitute, since it may not be recorded before the notice is over.
+  if (const std::optional<Copy> last = last_copy(tile)) return *last;
   if (!shunned_.contains(best.worker)) return best;
   const Copy sound = best_copy(tiles_[tile], [&](WorkerNumber other) {
     return other != worker && (other == tiles_[tile].keepers[0] || !shunned_.contains(other));
@@ -260,12 +286,21 @@ FilmLedger::Copy FilmLedger::source_for(WorkerNumber worker, uint32_t tile) cons
                                                                                         : best;
 }
 
+bool FilmLedger::lacks_a_third_copy(const Tile& tile, uint32_t samples) const {
+  const auto has_it = [&](const Copy& copy) {
+    return copy.samples == samples && membership_.is_staying(copy.worker);
+  };
+  return tile.keepers.size() == CopySet::kMost &&
+         std::ranges::count_if(tile.copies, has_it) < CopySet::kMost;
+}
+
 std::vector<uint32_t> FilmLedger::recordable() const {
   std::vector<uint32_t> counts = recorded_;
   for (size_t index = 0; index < tiles_.size(); ++index) {
     if (is_stored(static_cast<uint32_t>(index))) counts[index] = samples_;
     for (const Copy& one : tiles_[index].copies) {
       if (one.samples <= counts[index] || !membership_.is_staying(one.worker)) continue;
+      if (lacks_a_third_copy(tiles_[index], one.samples)) continue;
       const auto is_twin = [&](const Copy& other) {
         return other.samples == one.samples && membership_.is_staying(other.worker) &&
                membership_.are_apart(one.worker, other.worker);

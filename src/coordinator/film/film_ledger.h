@@ -33,7 +33,8 @@ class FilmLedger {
   void adopt_keepers(WorkerNumber worker, const pb::JobReport& report);
   bool has_keepers_for_most() const;
 
-  // Chooses the first keepers, so that each home gets a compact patch of the image.
+  // Chooses the first keepers, so that each home gets a compact patch of the image. The other
+  // keepers stay only if they are its neighbours, or each move would make another pair fatal.
   void deal();
   Patches& patches() { return patches_; }
   const Patches& patches() const { return patches_; }
@@ -135,9 +136,13 @@ class FilmLedger {
   template <typename Accepts>
   Copy best_copy(const Tile& tile, Accepts accepts) const;
   uint32_t best_count(const Tile& tile) const;
+  // Whether the tile has three keepers, and fewer workers have that state.
+  bool lacks_a_third_copy(const Tile& tile, uint32_t samples) const;
   CopySet choose_keepers(uint32_t place, bool wait_for_the_absent) const;
   void promise_room(const Tile& tile);
-  // The best state that `worker` should fetch.
+  // The recorded state, if only workers with notice have it.
+  std::optional<Copy> last_copy(uint32_t tile) const;
+  // The state that `worker` should fetch.
   Copy source_for(WorkerNumber worker, uint32_t tile) const;
   bool is_at_rest(uint32_t tile) const;
   // The keeper that is to put the tile's final state in the store, if any is.

@@ -107,7 +107,7 @@ void Job::open() {
 
 bool Job::can_close() const {
   return has_ended() && !tracing_ && !intended_counts_ &&
-         intended_.is_stored() == record_.is_stored() && !(needs_tracing() && obstacle().empty());
+         intended_.is_stored() == record_.is_stored();
 }
 
 void Job::close() {
@@ -123,8 +123,9 @@ void Job::close() {
 }
 
 bool Job::is_due_for_audit() const {
-  return has_ended() && audited_at_ != membership_.copies_revision() &&
-         membership_.all_have_reported_on(record_.number());
+  return has_ended() && may_copy_tiles() &&
+         (audited_at_ != membership_.copies_revision() ||
+          (!audited_all_reports_ && has_all_reports()));
 }
 
 void Job::audit() {
@@ -132,17 +133,25 @@ void Job::audit() {
       reports_.audit(decode_counts(counts_, record_.tiles(), record_.least_samples()), membership_);
   if (is_stored()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
   audited_at_ = membership_.copies_revision();
+  audited_all_reports_ = has_all_reports();
+  if (!findings_.needs_repair && (audited_all_reports_ || !findings_.has_lost_tiles))
+    sound_at_ = audited_at_;
 }
 
-bool Job::needs_attention() const {
-  return findings_.needs_repair || findings_.has_spare_copies ||
-         (has_ended() && is_for_the_store() && !is_stored()) ||
-         (findings_.has_lost_tiles && record_.ending() == pb::JobRecord::DONE);
+std::optional<Job::Errand> Job::errand() const {
+  if (!has_ended()) return {};
+  if (findings_.has_leaving_tiles && may_copy_tiles()) return Errand::kHandover;
+  if (findings_.needs_repair && may_repair()) return Errand::kRepair;
+  if (findings_.has_lost_tiles && audited_all_reports_ && record_.ending() == pb::JobRecord::DONE)
+    return Errand::kRetrace;
+  if (findings_.has_spare_copies || (is_for_the_store() && !is_stored())) return Errand::kUpkeep;
+  return {};
 }
 
 bool Job::has_lost_tiles() const {
   if (is_open()) return !film_->lost_tiles().empty();
-  return findings_.has_lost_tiles && audited_at_ == membership_.copies_revision();
+  return findings_.has_lost_tiles && audited_all_reports_ &&
+         audited_at_ == membership_.copies_revision();
 }
 
 // A failing disk reports no state that it cannot read, but may have any that the others lack. So
@@ -198,7 +207,8 @@ void Job::note_election() {
 
 bool Job::review(const Job* refined) {
   // Until the workers have said what they have, the tiles of a finished image would seem lost.
-  if (has_ended() && !tracing_ && !membership_.all_have_reported_on(record_.number())) return false;
+  const bool lacks_reports = has_ended() && !tracing_ && !has_all_reports();
+  if (lacks_reports && !may_copy_tiles()) return false;
   const Instant now = context_.runtime.now();
   incidents_.review(tracing_ && !is_ending(), intended_);
   if (!tracing_ || film_->is_started()) std::string().swap(shot_text_);
@@ -219,9 +229,9 @@ bool Job::review(const Job* refined) {
     refined_ = refined != nullptr ? refined->id_ : 0;
     if (has_ended() && !tracing_) film_->settle_keepers(stand_ins_);
     film_->publish(refined != nullptr ? refined->film_.get() : nullptr, revision, tracing_);
-    lacks_final_states_ = film_->paths_left() > 0;
+    if (!lacks_reports) lacks_final_states_ = film_->paths_left() > 0;
     if (last_published_ == Instant{} && tracing_) revision_ = revision;
-    unpublished_ = false;
+    unpublished_ = lacks_reports;
     last_published_ = now;
   }
   const bool records = unrecorded_ && !intended_counts_ && may_record();

@@ -25,6 +25,14 @@ class Job {
     double end = 0;
   };
 
+  // What a job that has ended may need to be opened for, the most pressing first.
+  enum class Errand : uint8_t {
+    kHandover,  // Some tile is only on workers that are leaving.
+    kRepair,    // Some tile is short of copies.
+    kRetrace,   // Some tile of a finished image has none.
+    kUpkeep,    // The store lacks the image, or there are copies to spare.
+  };
+
   static constexpr const char* kPrefix = "jobs/";
   static std::string record_key(uint32_t number) {
     return fmt::format("{}{:010}", kPrefix, number);
@@ -58,11 +66,8 @@ class Job {
   bool is_due_for_audit() const;
   // Counts the copies of a job that has ended.
   void audit();
-  // Whether the last audit found a tile that must be copied or traced again, or has copies to
-  // spare.
-  bool needs_attention() const;
-  // Whether it found one that is only on workers that are leaving.
-  bool is_urgent() const { return findings_.has_leaving_tiles; }
+  // The most pressing of those that the last audit found.
+  std::optional<Errand> errand() const;
   // Whether it has ended, and an audit has just found every tile on a worker that is up.
   bool is_at_hand() const {
     return audited_at_ == membership_.copies_revision() && !findings_.has_lost_tiles;
@@ -162,6 +167,9 @@ class Job {
  private:
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
+  bool has_all_reports() const { return membership_.all_have_reported_on(record_.number()); }
+  bool may_repair() const { return !membership_.holds_up_repair_of(record_.number(), sound_at_); }
+  bool may_copy_tiles() const { return may_repair() || membership_.has_notices(); }
   bool has_lost_tiles() const;
   bool is_for_the_store() const;
   void review_stored_image();
@@ -202,7 +210,9 @@ class Job {
   bool is_evicted_ = false;
   pb::CountsRecord counts_;                          // The counts as etcd has them.
   std::optional<pb::CountsRecord> intended_counts_;  // While they are being written.
-  uint64_t audited_at_ = 0;  // Membership::copies_revision at the last audit.
+  uint64_t audited_at_ = 0;           // Membership::copies_revision at the last audit.
+  uint64_t sound_at_ = 0;             // And at the last that found nothing to repair.
+  bool audited_all_reports_ = false;  // If not, the tiles that it missed may not be lost.
   TileReports::Findings findings_;
   std::vector<WorkerNumber> stand_ins_;  // See FilmLedger::settle_keepers.
   Instant ended_since_;

@@ -23,7 +23,9 @@ struct Member {
   bool said_goodbye = false;
   bool has_notice =
       false;  // It is about to be stopped, whether or not it has handed anything over.
-  bool is_released = false;  // It has notice, and nothing that it has could be handed over.
+  bool is_released = false;   // It has notice, and no worker could inherit: the farm is stopping.
+  bool is_given_up = false;   // Its copies are to be made again elsewhere.
+  bool was_ever_led = false;  // A plan of some leader has reached this process.
   std::optional<Instant>
       rivalled_at;  // When another address asked for its name, if not yet reported.
   // The leader's link to it has broken, and no plan has reached it since. Its plans are padded
@@ -67,6 +69,9 @@ struct Member {
   uint64_t expected = 0;            // The revision that its next heartbeat should show.
 
   bool is_up() const { return standing >= Standing::kLeaving; }
+  // Both are about this leader's term. A survivor's process was running before it began.
+  bool is_unheard() const { return last_heard == Instant{}; }
+  bool is_a_survivor() const { return !is_unheard() && last_restart == Instant{}; }
   // From its third restart in a row, until it has lasted.
   bool keeps_crashing(Instant now) const {
     return quick_restarts >= 3 && now - last_restart < kReliefTime;

@@ -56,7 +56,7 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     // If two processes run under one name, the first keeps it.
     const bool is_rival = claimed.address() != member.record.address() && !member.said_goodbye;
     const bool is_over = std::ranges::count(member.former_incarnations, claimed.incarnation()) > 0;
-    if ((is_rival || is_over) && now - member.last_heard < detector_.silence_limit(member)) {
+    if ((is_rival || is_over) && keeps_its_name(member)) {
       if (is_rival) note_rival(member, claimed.address());
       return nullptr;
     }
@@ -81,7 +81,16 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   speeds_.hear(number, heartbeat, now);
   member.has_notice |= heartbeat.has_notice() && !member.is_drained();
+  member.was_ever_led = heartbeat.term() != 0;
+  has_survivors_ |= member.is_a_survivor();
   return &member;
+}
+
+// A new leader gives the recorded process time to be heard, unless a probe finds it gone.
+bool Membership::keeps_its_name(const Member& member) const {
+  const Instant now = context_.runtime.now();
+  if (!member.is_unheard()) return now - member.last_heard < detector_.silence_limit(member);
+  return !member.record.forgotten() && !member.is_gone && now - member.down_since < kLeastSilence;
 }
 
 // A worker that has moved is a rival too, but only until its old self has been silent for long.
@@ -189,6 +198,14 @@ void Membership::set_hindered(const std::map<WorkerNumber, std::string>& workers
   for (const auto& [worker, why] : workers) members_[worker].hindrance = why;
 }
 
+// A worker that was stopped may be restarting, like one that was killed. With a store there is
+// little to inherit, and a farm may be scaled to nothing.
+bool Membership::may_inherit_soon(const Member& member) const {
+  if (member.is_released || (member.has_notice && detector_.seems_to_run(member))) return false;
+  return member.can_inherit() || is_briefly_down(static_cast<WorkerNumber>(member.record.number()),
+                                                 has_a_store() ? kRepairDelay : kBootingTime);
+}
+
 // What the farm can spare depends on who is up, so that is judged first. Returns true if anything
 // has changed but why some worker is down.
 bool Membership::judge_all() {
@@ -209,11 +226,8 @@ bool Membership::judge_all() {
     if (!member.is_straggler) speeds_.forget(static_cast<WorkerNumber>(member.record.number()));
   }
   farm.silence_limit = kMostSilence;
-  farm.has_an_heir = std::ranges::any_of(members_, [&](const Member& member) {
-    return member.can_inherit() ||
-           (!member.has_notice && !member.said_goodbye &&
-            is_briefly_down(static_cast<WorkerNumber>(member.record.number())));
-  });
+  farm.has_an_heir =
+      std::ranges::any_of(members_, std::bind_front(&Membership::may_inherit_soon, this));
   farm.spares_the_draining =
       has_drains && can_spare([&](WorkerNumber one) { return members_[one].record.draining(); });
   // To relieve most of the farm would only overload the rest.
@@ -226,8 +240,7 @@ bool Membership::judge_all() {
         listed != member.standing && std::max(listed, member.standing) >= Standing::kLeaving;
     listed = member.standing;
     if (listed != Standing::kLeaving) member.needed_for.reset();
-    member.is_released =
-        member.has_notice && listed != Standing::kLeaving && listed != Standing::kSilent;
+    if (detector_.seems_to_run(member)) member.is_released = member.has_notice && !farm.has_an_heir;
   }
   return has_changed;
 }
@@ -297,14 +310,27 @@ void Membership::list_domains() {
 void Membership::review_absences() {
   size_t briefly_down = 0;
   size_t worth_awaiting = 0;
-  unreported_below_ = 0;
-  for (const Member& member : members_) {
+  unreported_below_ = unreported_by_survivors_ = 0;
+  has_notices_ = false;
+  for (Member& member : members_) {
     const auto worker = static_cast<WorkerNumber>(member.record.number());
     const bool is_awaited = is_briefly_down(worker);
     if (is_awaited) ++briefly_down;
-    if (is_worth_awaiting(worker)) ++worth_awaiting;
+    const bool may_return = is_worth_awaiting(worker);
+    if (may_return) ++worth_awaiting;
     if (member.is_up() || (is_awaited && member.reported == 0))
       unreported_below_ = max(unreported_below_, member.unreported_below);
+    if (member.is_up() ? member.is_a_survivor() : may_return && member.is_unheard())
+      unreported_by_survivors_ = max(unreported_by_survivors_, member.unreported_below);
+
+    const bool is_leaving = member.standing == Standing::kLeaving;
+    has_notices_ |= is_leaving && member.has_notice;
+    const bool is_lost = !member.is_up() && !may_return && member.recorded;
+    const bool is_given_up =
+        is_lost || (is_leaving && !member.has_notice) || member.keeps_crashing(last_review_);
+    if (is_given_up && !member.is_given_up && !member.record.forgotten())
+      last_loss_ = ++copies_revision_;
+    member.is_given_up = is_given_up;
   }
   if (briefly_down < briefly_down_ || worth_awaiting < worth_awaiting_) ++copies_revision_;
   briefly_down_ = briefly_down;
@@ -363,7 +389,8 @@ void Membership::list_live_workers() {
 
 size_t Membership::count_heard() const {
   return std::ranges::count_if(members_, [&](const Member& member) {
-    return last_review_ - member.last_heard < detector_.silence_limit(member);
+    return member.was_ever_led &&
+           last_review_ - member.last_heard < detector_.silence_limit(member);
   });
 }
 
@@ -394,9 +421,14 @@ std::string Membership::names_of(std::span<const WorkerNumber> workers) const {
 
 bool Membership::is_worth_awaiting(WorkerNumber worker, bool had_the_copy) const {
   if (!is_briefly_down(worker)) return false;
-  const Instant last_heard = members_[worker].last_heard;
-  had_the_copy |= !members_[worker].recorded;  // It has just restarted, and has yet to report.
-  return last_heard == Instant{} || (had_the_copy && last_review_ - last_heard < kRestartTime);
+  const Member& member = members_[worker];
+  if (member.is_unheard()) {
+    // While most are silent but have their ports open, it is the leader that is slow to hear them.
+    const bool is_missed = has_survivors_ && (member.is_gone || 2 * up_.size() >= numbers_.size());
+    return !is_missed || last_review_ - member.down_since < kLeastSilence;
+  }
+  had_the_copy |= !member.recorded;  // It has just restarted, and has yet to report.
+  return had_the_copy && last_review_ - member.last_heard < kRestartTime;
 }
 
 uint32_t Membership::copies_among(std::span<const WorkerNumber> workers) const {

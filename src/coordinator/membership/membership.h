@@ -63,7 +63,8 @@ class Membership {
   bool reaches_the_store(WorkerNumber worker) const {
     return members_[worker].store_trouble.empty();
   }
-  // Counts the workers whose heartbeats arrive, whether or not they are up.
+  // Counts the workers whose heartbeats arrive, whether or not they are up, if any leader has ever
+  // reached them.
   size_t count_heard() const;
   bool seems_to_run(WorkerNumber worker) const { return detector_.seems_to_run(members_[worker]); }
   // Whether the worker is expected back, and has been down for less than `time`.
@@ -77,6 +78,14 @@ class Membership {
   bool is_worth_awaiting(WorkerNumber worker, bool had_the_copy = true) const;
   // Whether every worker that is up, or may be about to come up, has said what it has of this job.
   bool all_have_reported_on(uint32_t job) const { return job >= unreported_below_; }
+  // Whether the repair of a finished job waits for those reports. It was last found to have its
+  // copies at that `copies_revision`. If a worker has been given up since, it waits for none that
+  // has restarted, since restarts may follow each other for ever.
+  bool holds_up_repair_of(uint32_t job, uint64_t sound_at) const {
+    return job < (sound_at < last_loss_ ? unreported_by_survivors_ : unreported_below_);
+  }
+  // Whether some worker that is leaving has notice. Its handover waits for no other's report.
+  bool has_notices() const { return has_notices_; }
   // Changes whenever a copy may have stopped counting: when `revision` changes, and when a worker
   // is no longer worth awaiting, or briefly down.
   uint64_t copies_revision() const { return copies_revision_; }
@@ -161,6 +170,7 @@ class Membership {
     double speed = 1;
   };
 
+  bool may_inherit_soon(const Member& member) const;
   bool judge_all();
   void list_by_standing();
   void list_domains();
@@ -171,6 +181,7 @@ class Membership {
   void save(const Member& member);
   bool has_enough_writers() const { return writable_.size() >= (numbers_.size() > 1 ? 2 : 1); }
   bool is_in_one_domain() const { return knows_domains_ && domains_ < 2; }
+  bool keeps_its_name(const Member& member) const;
   void note_rival(Member& member, const std::string& address);
   void admit(Member& member, const pb::WorkerRecord& claimed);
   void list_live_workers();
@@ -199,6 +210,10 @@ class Membership {
   size_t briefly_down_ = 0;
   size_t worth_awaiting_ = 0;
   uint32_t unreported_below_ = ~0U;
+  uint32_t unreported_by_survivors_ = ~0U;
+  uint64_t last_loss_ = 0;      // The `copies_revision` at which a worker was last given up.
+  bool has_survivors_ = false;  // Then only the leader is new, and the farm is not starting.
+  bool has_notices_ = false;
   Instant last_review_;
 };
 

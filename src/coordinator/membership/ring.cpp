@@ -33,4 +33,9 @@ std::span<const Ring::Partner> Ring::partners_of(WorkerNumber worker) const {
   return partners_[worker];
 }
 
+bool Ring::are_neighbours(WorkerNumber a, WorkerNumber b) const {
+  return std::ranges::count(partners_of(a), b, &Partner::worker) > 0 ||
+         std::ranges::count(partners_of(b), a, &Partner::worker) > 0;
+}
+
 }  // namespace ferry

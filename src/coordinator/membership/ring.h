@@ -37,6 +37,8 @@ class Ring {
   size_t place_of(uint64_t lot) const;
   // A worker that is down has none.
   std::span<const Partner> partners_of(WorkerNumber worker) const;
+  // Whether either is a partner of the other.
+  bool are_neighbours(WorkerNumber a, WorkerNumber b) const;
 
  private:
   std::vector<WorkerNumber> order_;

@@ -26,7 +26,11 @@ Standing judge(const Member& member, const Circumstances& farm) {
 std::string trouble_of(const Member& member, Instant now) {
   const double wait = seconds(member.recent_disk_wait);
   switch (member.standing) {
-    case Standing::kSilent: return {};
+    case Standing::kSilent:
+      if (now - member.last_heard < kLeastSilence && member.link_is_suspect &&
+          member.last_heard - std::max(member.down_since, member.last_restart) >= kLeastSilence)
+        return "the leader hears it, but cannot reach it at " + member.record.address();
+      return {};
     case Standing::kCutOff: return "it and its peers cannot reach each other";
     case Standing::kHung:
       return fmt::format("its disk hangs: a call has waited for {:.0f} s", wait);

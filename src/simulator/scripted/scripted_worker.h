@@ -49,6 +49,7 @@ class ScriptedWorker {
   const Tally& tally() const { return tally_; }
   ScriptedBlobs& blobs() { return blobs_; }
   Process& process() { return process_; }
+  LeaderLink& link() { return link_; }
 
  private:
   struct Film {

@@ -232,26 +232,34 @@ void FilmKeeper::describe_duties(JobId job, pb::JobReport& report) const {
   }
 }
 
+// The recorded state is wanted even beside a later one, since clients are shown only that.
+bool FilmKeeper::lacks(JobId job, const pb::TilePlan& plan) const {
+  if (plan.best() > store_.highest(job, plan.tile())) return true;
+  return plan.best() > 0 && plan.best() == plan.recorded() &&
+         !store_.has({job, plan.tile(), plan.best()});
+}
+
 void FilmKeeper::find_wanted(JobId job) {
   for (const pb::TilePlan& plan : films_.at(job).tiles) {
-    if (plan.duty() != pb::TilePlan::NONE && plan.best() > store_.highest(job, plan.tile()))
-      wanted_.emplace(job, plan.tile());
+    if (plan.duty() != pb::TilePlan::NONE && lacks(job, plan))
+      wanted_.insert({plan.duty() == pb::TilePlan::SECOND, job, plan.tile()});
   }
 }
 
 void FilmKeeper::fetch_wanted() {
   while (!wanted_.empty() && fetches_ < kMaxFetches && has_room()) {
-    const JobId job = wanted_.begin()->first;
+    const JobId job = wanted_.begin()->job;
+    const bool is_second = wanted_.begin()->is_second;
     pb::Request request;
     pb::ReadTiles& read = *request.mutable_read_tiles();
     const Address* source = nullptr;
     for (auto next = wanted_.begin();
-         next != wanted_.end() && next->first == job && read.tiles_size() < kTilesPerFetch;) {
-      const pb::TilePlan* plan = plan_of(job, next->second);
+         next != wanted_.end() && next->job == job && read.tiles_size() < kTilesPerFetch;) {
+      const pb::TilePlan* plan = plan_of(job, next->tile);
       const Address* holder =
           plan != nullptr ? context_.cluster.address_of(plan->source()) : nullptr;
       if (plan != nullptr && !plan->source_in_store().empty()) holder = &plan->source_in_store();
-      if (holder != nullptr && plan->best() > store_.highest(job, next->second)) {
+      if (holder != nullptr && lacks(job, *plan)) {
         const JobId owner = plan->inherited() ? films_.at(job).refines : job;
         if (source != nullptr && (*source != *holder || read.job() != owner)) break;
         source = holder;
@@ -263,11 +271,12 @@ void FilmKeeper::fetch_wanted() {
     }
     if (source == nullptr) continue;
     ++fetches_;
-    const auto take = [this, job, owner = read.job(),
+    const auto take = [this, job, is_second, owner = read.job(),
                        tiles = read.tiles()](const pb::Response& response) {
       --fetches_;
       const auto left = static_cast<int>(min<uint32_t>(response.tiles_left(), tiles.size() - 1));
-      for (int i = tiles.size() - left; i < tiles.size(); ++i) wanted_.emplace(job, tiles[i]);
+      for (int i = tiles.size() - left; i < tiles.size(); ++i)
+        wanted_.insert({is_second, job, tiles[i]});
       for (const std::string& state : response.states()) receive_for(job, owner, bytes_of(state));
       fetch_wanted();
     };

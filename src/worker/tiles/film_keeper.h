@@ -60,6 +60,15 @@ class FilmKeeper {
     uint32_t goal = 1;  // The count that its tiles are next to reach: 1, and then `samples`.
   };
 
+  // First keepers fetch first, so that every tile has one copy that stays before any has two.
+  struct Want {
+    bool is_second;
+    JobId job;
+    uint32_t tile;
+
+    friend auto operator<=>(const Want&, const Want&) = default;
+  };
+
   const pb::TilePlan* plan_of(JobId job, uint32_t tile) const;
   void keep(const TileStateName& name, const TileStore::State& state);
   uint64_t bytes_a_read() const;
@@ -67,6 +76,7 @@ class FilmKeeper {
   void pace_reads(int count, Duration took);
   void read(const pb::ReadTiles& request, const Endpoint::Respond& respond);
   void drop_old_states(JobId job);
+  bool lacks(JobId job, const pb::TilePlan& plan) const;
   void find_wanted(JobId job);
   void fetch_wanted();
   void receive_for(JobId job, JobId asked_for, ByteView state);
@@ -74,7 +84,7 @@ class FilmKeeper {
   const WorkerContext& context_;
   TileStore store_;
   std::map<JobId, Film> films_;
-  std::set<std::pair<JobId, uint32_t>> wanted_;  // Tiles that may have a better state elsewhere.
+  std::set<Want> wanted_;  // Tiles that may have a better state elsewhere.
   int fetches_ = 0;
   std::deque<std::pair<pb::ReadTiles, Endpoint::Respond>> waiting_reads_;
   int tiles_a_read_ = kMaxTilesPerRequest;

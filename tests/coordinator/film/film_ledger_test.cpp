@@ -51,6 +51,14 @@ TEST_F(FilmLedgerTest, ACountNeedsTheSameStateInTwoDomains) {
   EXPECT_THAT(film.recordable(), ElementsAre(0, 0, 0, 0));
 }
 
+TEST_F(FilmLedgerTest, AFarmOfThreeCopiesRecordsACountOnThree) {
+  membership.options().copies = 3;
+  film.mend(false);
+  for (const WorkerNumber worker : {0, 2}) report(worker, {4, 8});
+  report(3, {4});
+  EXPECT_EQ(film.recordable()[0], 4);
+}
+
 TEST_F(FilmLedgerTest, OneCopyCountsOnlyOnceItsWorkerHasLongBeenAlone) {
   report(0, {4});
   for (const WorkerNumber worker : {1, 2, 3}) membership.silence(worker);
@@ -128,6 +136,48 @@ TEST_F(FilmLedgerTest, ANewLeaderPrefersTheWorkersThatHaveTheTile) {
   EXPECT_EQ(keepers.at(3).duty(), pb::TilePlan::FIRST);
   EXPECT_EQ(keepers.at(1).best(), 8);
   EXPECT_EQ(keepers.at(1).source(), 3);
+}
+
+TEST_F(FilmLedgerTest, ALoneHeirIsGivenTheRecordedStateBeforeALaterOne) {
+  for (const WorkerNumber worker : {0, 2}) report(worker, {4});
+  film.set_recorded(film.recordable());
+  report(0, {4, 8});
+  for (const WorkerNumber worker : {0, 1, 2}) membership.heartbeat(worker).set_has_notice(true);
+  membership.run_for(200ms);
+  film.mend(false);
+  EXPECT_EQ(keepers_of(0).at(3).best(), 4);
+  report(3, {4});
+  EXPECT_EQ(keepers_of(0).at(3).best(), 8);
+  EXPECT_EQ(film.count_relying_on(0, false), 0);
+}
+
+TEST(FilmLedger, TilesThatMoveForANewcomerStayOnNeighbours) {
+  constexpr WorkerNumber kNewcomer = 19;
+  TestMembership workers(std::vector<std::string>(kNewcomer, "host"));
+  const Ring before = workers.get().ring();
+  FilmLedger film(workers.get(), {{0, 0, 512, 384}, kTileSide}, 16, {});
+  for (const uint32_t round : {1, 2}) {
+    film.deal();
+    film.mend(false);
+    film.publish(nullptr, round, true);
+    for (const WorkerNumber worker : workers.get().up()) {
+      pb::JobPlan plan;
+      film.plan_for(worker, 0, plan);
+      pb::JobReport report;
+      for (const pb::TilePlan& duty : plan.tiles()) {
+        report.add_tiles(duty.tile());
+        report.add_samples(4);
+        const auto partner = static_cast<WorkerNumber>(duty.partner());
+        EXPECT_TRUE(duty.duty() == pb::TilePlan::NONE || before.are_neighbours(worker, partner) ||
+                    workers.get().ring().are_neighbours(worker, partner));
+      }
+      film.hear(worker, report);
+    }
+    pb::WorkerRecord& newcomer =
+        *(workers.heartbeat(kNewcomer) = workers.heartbeat(0)).mutable_worker();
+    newcomer.set_name("newcomer");
+    workers.run_for(1s);
+  }
 }
 
 }  // namespace

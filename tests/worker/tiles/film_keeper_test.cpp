@@ -49,6 +49,30 @@ TEST_F(FilmKeeperTest, ReachesAGoalWhenItsLastTileHasItsFirstOrFinalStateOnDisk)
   EXPECT_THAT(reached, ::testing::ElementsAre(false, true, false, false, false, true));
 }
 
+TEST_F(FilmKeeperTest, FetchesItsOwnTilesFirstAndTheRecordedStateBesideALaterOne) {
+  std::vector<uint32_t> asked;
+  SimulatedTransport port{timeline, network, process, "source"};
+  const Endpoint source{process, port, {[&](const pb::Request& request, const Endpoint::Respond&) {
+                          std::ranges::copy(request.read_tiles().tiles(),
+                                            std::back_inserter(asked));
+                        }}};
+  context.cluster.set_live_workers({{1, {"source"}}});
+  pb::JobPlan plan;
+  plan.set_job(kJob);
+  for (const uint32_t tile : {0, 1}) plan.add_tiles()->set_tile(tile);
+  keeper.apply(plan);
+  keeper.receive(encode_tile_state({kJob, 1, 8}, TileSums({0, 0, 2, 2}, 3)));
+  for (pb::TilePlan& tile : *plan.mutable_tiles()) {
+    tile.set_duty(tile.tile() == 1 ? pb::TilePlan::FIRST : pb::TilePlan::SECOND);
+    tile.set_recorded(4);
+    tile.set_best(4);
+    tile.set_source(1);
+  }
+  keeper.apply(plan);
+  while (asked.empty()) timeline.step();
+  EXPECT_THAT(asked, ::testing::ElementsAre(1, 0));
+}
+
 TEST_F(FilmKeeperTest, AnswersForAFewLargeStatesAndSaysHowManyAreLeft) {
   pb::JobPlan plan;
   plan.set_job(kJob);

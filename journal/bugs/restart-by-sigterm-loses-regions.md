@@ -1,0 +1,17 @@
+# Workers with notice did not wait for a last one that was restarted by SIGTERM
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** `known/restart_by_sigterm_loses_regions`.
+
+**How it showed.** Four workers of five were sent SIGTERM while the fifth was restarted as systemd does it. They ended at once, with the only copies of 23 regions.
+
+**Found by.** An independent reviewer of what the journal and the promises admit.
+
+**Cause.** A worker that had had notice, or had said goodbye, was taken to be gone for good. Any other was awaited for only 10 s, however long the notice.
+
+**Fix.** Any worker that went down in the last ten minutes may inherit, unless it left because nobody could (`Membership::may_inherit_soon`). With a store that time is still 10 s.
+
+**Test.** `Departures.WorkersWithNoticeWaitForALastOneThatWasStoppedToBeRebooted` and `Succession.NobodyWaitsForAWorkerThatWentWithTheWholeFarm`.
+
+**Cost.** If workers are stopped one after another, the last takes its whole notice. SIGINT ends it at once.
+
+**What remains.** If every worker has notice at the same moment, all end at once, with their disks as they are. No handover can help there: SIGTERM does not say which of them will come back, so there is nobody to choose as the heir.
