@@ -75,11 +75,12 @@ pb::ApiResponse FarmClient::ask(const pb::ApiRequest& request) {
 }
 
 pb::ApiResponse FarmClient::ask_the_leader(const pb::ApiRequest& request) {
-  const Clock::time_point start = Clock::now();
+  Clock::time_point start = Clock::now();
   std::set<std::string> troubles;
   for (size_t tries = 1;; ++tries) {
     pb::ApiResponse response = ask_once(request, time_to_answer(Clock::now() - start));
     if (response.status() != pb::ApiResponse::UNAVAILABLE) return response;
+    if (!response.backups().empty()) start = Clock::now();  // That backup is getting on.
     if (troubles.size() > 2 * options_.farm.coordinators.size()) troubles.clear();
     troubles.insert(response.message());
     const Seconds waited = Clock::now() - start;

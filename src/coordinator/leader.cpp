@@ -35,6 +35,7 @@ FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
 
 StoreCatalog open_catalog(const Runtime& runtime, const FarmState& farm, StoreLink& store) {
   store.open(farm.store());
+  store.set_farm(farm.id());
   return StoreCatalog(runtime, farm.id(), farm.store().empty() ? nullptr : &store);
 }
 
@@ -80,6 +81,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       library_(context_, membership_, directory_, entries),
       board_(context_, membership_, directory_, library_, entries, [this] { review_jobs_soon(); }),
       store_keeper_(context_, membership_, directory_, entries),
+      backup_maker_(context_, directory_, library_, board_, entries),
       drainer_(context_, membership_, blob_copier_, record_copier_, library_, board_),
       api_(context_, membership_, directory_, library_, board_, drainer_),
       elected_at_(runtime.now()) {
@@ -97,6 +99,7 @@ void Leader::load_jobs() {
   if (!board_.load_some())
     return context_.runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
   is_loaded_ = true;
+  backup_maker_.start();
   // Announce the new term. Workers that the last leader still answers would not look for another.
   for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
   lifetime_.every(context_.runtime, kLeaderTick, [this] { tick(); });
@@ -223,7 +226,8 @@ void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond)
   }
   if (request.has_doubt_stored()) {
     const std::string key = key_at(request.doubt_stored());
-    if (const auto part = StoreKeys::part_at(key)) context_.store.doubt(part->blob);
+    if (const auto part = StoreKeys::part_at(key))
+      context_.store.doubt(context_.store.keys().of(part->blob));
     for (const auto& entry : board_.open_jobs()) entry.second->doubt_pack(key);
     return respond({});
   }

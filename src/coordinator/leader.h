@@ -63,9 +63,10 @@ class Leader {
   Renewal renewal_{context_, library_, board_};
   SceneShelf shelf_{context_, membership_, directory_, library_};
   StoreKeeper store_keeper_;
+  BackupMaker backup_maker_;
   Drainer drainer_;
   ApiHandler api_;
-  BackupApi backups_{context_, library_, board_, store_keeper_.backups()};
+  BackupApi backups_{context_, library_, board_, backup_maker_};
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
 
   bool is_loaded_ = false;  // Heartbeats are ignored until all the jobs are loaded.

@@ -21,6 +21,7 @@ constexpr Duration kLoneWorkerPatience = 27s;
 
 Farm::Farm(Timeline& timeline, const Scenario& scenario, Sightings& sightings)
     : bucket(timeline),
+      moved_bucket(timeline),
       timeline_(timeline),
       scenario_(scenario),
       sightings_(sightings),
@@ -62,8 +63,9 @@ void Farm::start(Machine& machine) {
       timeline_, network, etcd, machine,
       [this, &machine](const std::string& line) { hear(machine, line); });
   Machine::Running& node = *machine.running;
-  const OpenStore open_store = [this, &machine, &node](const std::string& /*location*/) {
-    return std::make_unique<SimulatedObjectStore>(timeline_, bucket, node.process, machine.name);
+  const OpenStore open_store = [this, &machine, &node](const std::string& location) {
+    return std::make_unique<SimulatedObjectStore>(
+        timeline_, location == "moved" ? moved_bucket : bucket, node.process, machine.name);
   };
   if (machine.role == Machine::Role::kCoordinator) {
     node.gateway_transport.emplace(timeline_, network, node.process, machine.name + ":gateway");

@@ -104,6 +104,7 @@ class Farm {
   Network network;
   MetadataCluster etcd;
   Bucket bucket;
+  Bucket moved_bucket;               // At the location "moved".
   std::string store_location;        // What coordinators are given when they start.
   const Machine* outcast = nullptr;  // A worker that the jobs must finish without.
   bool hears_lies = false;  // So a role that finds nonsense, or is turned away, has no bug.

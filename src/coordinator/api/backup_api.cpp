@@ -18,7 +18,13 @@ void BackupApi::handle(const pb::ApiRequest& request, const Reply& reply) {
   if (request.has_change_backup() &&
       !StoreKeys::is_a_backups_name(request.change_backup().backup()))
     throw BadInput("a backup's name has 1 to 64 letters, digits, '-' and '_'");
-  if (request.has_change_backup()) require_an_idle_maker();
+  if (!context_.farm.store_is_marked() && context_.store.trouble.empty())
+    throw NotYetKnown("the store is being marked as the farm's");
+  const pb::BackupChange& change = request.change_backup();
+  if (change.action() == pb::BackupChange::MAKE && maker_.is_making(change.backup()))
+    return maker_.make(change.backup(), reply);
+  // A listing that overlaps its work may lack a backup that it has made.
+  if (request.has_change_backup()) maker_.require_idle();
   list(std::string(StoreKeys::kBackups), {}, reply, [=, this](const Entries& backups) {
     context_.election.confirm(reply.catching([=, this] { dispatch(request, backups, reply); }));
   });
@@ -31,7 +37,7 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
   std::vector<StoreKeys::Backup> named;
   for (const ObjectStore::Entry& entry : backups) {
     const std::optional<StoreKeys::Backup> backup = StoreKeys::backup_at(entry.key);
-    if (!backup) continue;
+    if (!backup || maker_.disowns(entry.key)) continue;
     pb::BackupInfo& info = *all.add_backups();
     info.set_backup(backup->name);
     info.set_farm(backup->farm);
@@ -40,23 +46,17 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
     if (backup->name == name) named.push_back(*backup);
   }
   if (request.has_backups()) return reply.send(std::move(all));
-  require_an_idle_maker();
+  maker_.require_idle();
 
-  const StoreKeys& keys = context_.store.keys();
   const bool is_own = std::ranges::count(named, context_.farm.id(), &StoreKeys::Backup::farm) > 0;
   switch (request.change_backup().action()) {
     case pb::BackupChange::MAKE:
       if (is_own) return reply.send({});
-      make(name);
-      throw NotYetKnown("the backup is being made");
+      return maker_.make(name, reply);
     case pb::BackupChange::REMOVE:
       if (!is_own && !named.empty()) throw BadInput("backup {} is another farm's", name);
-      return list(keys.pins_of(name), {}, reply, [=, this](const Entries& pins) {
-        std::vector<std::string> objects(pins.size());
-        std::ranges::transform(pins, objects.begin(), &ObjectStore::Entry::key);
-        objects.push_back(keys.backup(name));
-        remove(std::move(objects), reply);
-      });
+      std::erase_if(named, [&](const auto& backup) { return backup.farm != context_.farm.id(); });
+      return remove(name, named, reply);
     case pb::BackupChange::RESTORE:
       if (context_.store.claim.ends_with("." + name)) return reply.send({});
       if (named.empty()) throw NotFound("the store has no backup {}", name);
@@ -66,36 +66,27 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
   }
 }
 
-void BackupApi::make(const std::string& name) {
-  if (const std::optional<std::string> why = maker_.take_failure(name))
-    throw RefusedForNow("the backup was given up, since the store did not take it: {}", *why);
-  if (!context_.store.is_listed()) throw NotYetKnown("the store is being listed");
-  // A record says only that some store once had it.
-  for (const auto& [id, scene] : library_.scenes()) {
-    const bool was_stored = scene.is_readable() && scene.record().is_stored() &&
-                            !scene.record().removed() &&
-                            scene.record().state() == pb::SceneRecord::HELD;
-    if (scene.is_saved() || !(scene.is_held() || was_stored)) continue;
-    if (scene.is_stored()) throw NotYetKnown("the store is being checked for every scene");
-    throw RefusedForNow(
-        "the store has yet to take scene {}; if no worker has it, push it again or remove it",
-        scene.record().name());
-  }
-  for (const auto& [number, job] : board_.jobs()) {
-    if (job.record().ending() == pb::JobRecord::DONE && !job.record().transient() &&
-        job.is_at_hand() && !(job.record().is_stored() && job.is_stored()))
-      throw RefusedForNow("the store has yet to take the image of job {}", number);
-  }
-  maker_.begin(name);
+// A leader that had been deposed might have listed the pin of a later backup of that name.
+void BackupApi::remove(const std::string& name, const std::vector<StoreKeys::Backup>& own,
+                       const Reply& reply) {
+  list(context_.store.keys().pins_of(name), {}, reply, [=, this](const Entries& pins) {
+    std::vector<std::string> objects(pins.size());
+    std::ranges::transform(pins, objects.begin(), &ObjectStore::Entry::key);
+    std::ranges::transform(own, std::back_inserter(objects), &StoreKeys::Backup::key);
+    context_.election.confirm([=, this] { delete_objects(objects, reply); });
+  });
 }
 
 // The last goes first, so that no backup outlasts its pins.
-void BackupApi::remove(std::vector<std::string> keys, const Reply& reply) {
+void BackupApi::delete_objects(std::vector<std::string> keys, const Reply& reply) {
   if (keys.empty()) return reply.send({});
   const std::string key = std::move(keys.back());
   keys.pop_back();
-  context_.store.link().remove(
-      key, unless_failed(reply, [=, this](const auto&) { remove(keys, reply); }));
+  const auto go_on = [=, this](const auto&) {
+    if (const auto backup = StoreKeys::backup_at(key)) maker_.note_removal(*backup);
+    delete_objects(keys, reply);
+  };
+  context_.store.link().remove(key, unless_failed(reply, go_on));
 }
 
 void BackupApi::restore(const StoreKeys::Backup& backup, const Reply& reply) {
@@ -111,7 +102,7 @@ void BackupApi::restore(const StoreKeys::Backup& backup, const Reply& reply) {
     }
     if (now - watch_.since < kTimeToWatch)
       throw NotYetKnown("making sure that the farm which made the backup has stopped");
-    check_and_restore(keys.backup(backup.name), reply);
+    check_and_restore(backup.key(), reply);
   };
   context_.store.link().get(keys.probe(), std::nullopt, unless_failed(reply, judge));
 }
@@ -131,11 +122,6 @@ void BackupApi::check_and_restore(const std::string& key, const Reply& reply) {
             Runtime::Pool::kCompute, [bytes = std::move(backup.bytes)] { decode_snapshot(bytes); },
             lifetime_.guard(reply.catching(begin)));
       }));
-}
-
-// A listing that overlaps its work may lack a backup that it has made.
-void BackupApi::require_an_idle_maker() const {
-  if (!maker_.under_way().empty()) throw NotYetKnown("backup {} is being made", maker_.under_way());
 }
 
 void BackupApi::require_an_empty_farm() const {

@@ -1,7 +1,6 @@
 #pragma once
 
-#include "coordinator/board/job_board.h"
-#include "coordinator/stored/backup_maker.h"
+#include "coordinator/backup/backup_maker.h"
 
 namespace ferry {
 
@@ -23,11 +22,11 @@ class BackupApi {
   };
 
   void dispatch(const pb::ApiRequest& request, const Entries& backups, const Reply& reply);
-  void make(const std::string& name);
-  void remove(std::vector<std::string> keys, const Reply& reply);
+  void remove(const std::string& name, const std::vector<StoreKeys::Backup>& own,
+              const Reply& reply);
+  void delete_objects(std::vector<std::string> keys, const Reply& reply);
   void restore(const StoreKeys::Backup& backup, const Reply& reply);
   void check_and_restore(const std::string& key, const Reply& reply);
-  void require_an_idle_maker() const;
   void require_an_empty_farm() const;
   void list(const std::string& prefix, Entries entries, const Reply& reply,
             const std::function<void(const Entries&)>& then);

@@ -28,8 +28,26 @@ class FarmState {
   // The location of its store, or an empty string.
   const std::string& store() const { return record_.store(); }
   void set_store(const std::string& location) {
-    if (location != store()) record_.clear_store_is_marked();
+    if (location == store()) return;
+    auto& former = *record_.mutable_former_stores();
+    if (store_is_marked()) *former.Add() = store();
+    if (former.size() > kFormerStores) former.erase(former.begin());
+    // A location that has had the marker and lacks it is not mounted, so it is not marked again.
+    record_.set_store_is_marked(std::ranges::count(former, location) > 0);
+    record_.set_store_number(record_.store_number() + 1);
     record_.set_store(location);
+  }
+  // Whether a scene's or a job's record says that this very store had all of it, when a leader last
+  // looked. That stands until the store has been listed.
+  bool vouches_for(const auto& record) const {
+    return record.is_stored() && record.store_number() == record_.store_number();
+  }
+  // Returns true if that changes the record.
+  bool set_vouched_for(auto& record, bool is_stored) const {
+    if (vouches_for(record) == is_stored) return false;
+    record.set_is_stored(true);
+    record.set_store_number(is_stored ? record_.store_number() : kNoStore);
+    return true;
   }
   bool store_is_marked() const { return record_.store_is_marked(); }
   void note_store_marked() { record_.set_store_is_marked(true); }
@@ -59,6 +77,9 @@ class FarmState {
   }
 
  private:
+  static constexpr int kFormerStores = 16;
+  static constexpr uint32_t kNoStore = UINT32_MAX;
+
   pb::FarmRecord record_;
   uint64_t last_ending_ = 0;
 };

@@ -7,14 +7,21 @@ namespace ferry {
 
 bool StoreCatalog::has(const BlobId& id) const {
   const auto entry = entries_.find(id);
-  return entry != entries_.end() && !entry->second.is_an_image() &&
-         runtime_.now() >= entry->second.doubted_until;
+  return entry != entries_.end() && !entry->second.is_an_image() && !entry->second.is_doubted &&
+         !is_unlisted(entry->second);
 }
 
 std::optional<StoredBlob> StoreCatalog::find(const BlobId& id) const {
   const auto entry = entries_.find(id);
   if (entry == entries_.end() || entry->second.is_an_image()) return std::nullopt;
   return StoredBlob{id, entry->second.generation, entry->second.bytes};
+}
+
+std::optional<bool> StoreCatalog::has_image(JobId job, uint32_t tiles) const {
+  const auto entry = entries_.find(image_id(job));
+  if (entry != entries_.end())
+    return !is_unlisted(entry->second) && entry->second.tiles >= max(tiles, 1U);
+  return are_images_listed() ? std::optional(false) : std::nullopt;
 }
 
 void StoreCatalog::want(const BlobId& id) {
@@ -32,25 +39,27 @@ void StoreCatalog::require_headway() const {
   if (wait >= kLeastSilence) throw NotYetKnown("the store takes nothing: {}", trouble);
 }
 
-std::optional<StoredBlob> StoreCatalog::add(const StoredBlob& blob) {
+std::optional<StoredBlob> StoreCatalog::add(const StoredBlob& blob, Look look) {
   std::optional<StoredBlob> other = find(blob.id);
   if (other && other->generation > blob.generation) return blob;
   if (other == blob) {
-    entries_.at(blob.id).listing = listing_;
+    entries_.at(blob.id).seen = max(entries_.at(blob.id).seen, look);
     return std::nullopt;
   }
   erase(blob.id);
-  entries_[blob.id] = {blob.generation, blob.bytes, listing_};
+  entries_[blob.id] = {.generation = blob.generation,
+                       .bytes = blob.bytes,
+                       .seen = look,
+                       .is_doubted = !doubts_.empty() && doubts_.contains(keys_.of(blob))};
   ++blobs_;
   blob_bytes_ += blob.bytes;
   last_headway_ = runtime_.now();
   return other;
 }
 
-void StoreCatalog::doubt(const StoredBlob& blob) {
-  if (find(blob.id) != blob) return;
-  if (has(blob.id)) ++losses_;
-  entries_.at(blob.id).doubted_until = runtime_.now() + kRecoveryTime;
+void StoreCatalog::set_image(JobId job, uint32_t tiles, Look look) {
+  Entry& entry = entries_[image_id(job)];
+  if (look >= entry.seen) entry = {.seen = look, .tiles = tiles};
 }
 
 void StoreCatalog::erase(const BlobId& id) {
@@ -62,11 +71,39 @@ void StoreCatalog::erase(const BlobId& id) {
 }
 
 bool StoreCatalog::erase_if_unlisted(const BlobId& id) {
-  const Entry& entry = entries_.at(id);
-  if (entry.listing >= (entry.is_an_image() ? images_listed_ : blobs_listed_)) return false;
-  ++losses_;
+  if (!is_unlisted(entries_.at(id))) return false;
   erase(id);
   return true;
+}
+
+void StoreCatalog::end_listing_of_blobs(Look look) {
+  blobs_listed_ = look;
+  ++losses_;
+}
+
+void StoreCatalog::doubt(const std::string& key) {
+  if (const std::optional<StoreKeys::Part> part = StoreKeys::part_at(key)) {
+    if (find(part->blob.id) != part->blob) return;
+    if (has(part->blob.id)) ++losses_;
+    entries_.at(part->blob.id).is_doubted = true;
+  }
+  doubts_.try_emplace(key, Doubt{runtime_.now(), runtime_.now() + kCostlyPeriod});
+}
+
+void StoreCatalog::lift_doubt(const std::string& key) {
+  const std::optional<StoreKeys::Part> part = StoreKeys::part_at(key);
+  if (part && find(part->blob.id) == part->blob) entries_.at(part->blob.id).is_doubted = false;
+  doubts_.erase(key);
+}
+
+bool StoreCatalog::has_hope_for(JobId job) const {
+  if (doubts_.empty()) return false;
+  const std::string folder = keys_.image(job);
+  for (auto next = doubts_.lower_bound(folder);
+       next != doubts_.end() && next->first.starts_with(folder); ++next) {
+    if (next->second.last_confirmed - next->second.since < kRecoveryTime) return true;
+  }
+  return false;
 }
 
 }  // namespace ferry

@@ -7,18 +7,28 @@
 
 namespace ferry {
 
-// What the leader knows to be in the farm's store. None of it is recorded: each leader lists the
+// What the leader knows to be in the farm's store. Only doubts are recorded: each leader lists the
 // store. An entry leaves before its objects are deleted, so code that holds a blob (BlobHolds), and
 // then finds it here, may rely on it.
 class StoreCatalog {
  public:
+  // Looks at the store are numbered as they begin, so that it is known which evidence is the later.
+  using Look = uint64_t;
+
   struct Entry {
-    uint64_t generation = 0;  // Zero for an image, of which only its job knows more.
+    uint64_t generation = 0;  // Zero for an image.
     uint64_t bytes = 0;
-    uint32_t listing = 0;  // The last that had begun when it was seen.
-    Instant doubted_until;
+    Look seen = 0;       // It was there at some time after this look began.
+    uint32_t tiles = 0;  // An image has all those below this.
+    bool is_doubted = false;
 
     bool is_an_image() const { return generation == 0; }
+  };
+  // A blob or a pack that has seemed missing or damaged. It lasts until that is read whole.
+  struct Doubt {
+    Instant since;
+    Instant next_reading;
+    Instant last_confirmed;  // When a reading last found the same.
   };
 
   // Without a link, the farm has no store.
@@ -31,14 +41,18 @@ class StoreCatalog {
 
   // Whether the blobs have been listed. Until then the store may have any.
   bool is_listed() const { return blobs_listed_ > 0; }
-  // Whether it has a copy that no reader has lately found missing or damaged.
+  bool are_images_listed() const { return images_listed_ > 0; }
+  // Whether it has a copy that is in no doubt, and that the last listing did not lack.
   bool has(const BlobId& id) const;
+  // Whether it has one, and has not seen it since that look began.
+  bool is_unseen_since(const BlobId& id, Look look) const {
+    return has(id) && entries_.at(id).seen < look;
+  }
   // Returns its copy, even one that is in doubt.
   std::optional<StoredBlob> find(const BlobId& id) const;
-  bool may_have_image(JobId job) const {
-    return images_listed_ == 0 || entries_.contains(image_id(job));
-  }
-  // Rises whenever `has` ceases to be true of a blob that is not garbage.
+  // Whether it has every tile of the job's image. Returns nothing until that is known.
+  std::optional<bool> has_image(JobId job, uint32_t tiles) const;
+  // Rises whenever `has` may have ceased to be true of a blob that is not garbage.
   uint64_t losses() const { return losses_; }
 
   // Asks for a blob that a worker has to be stored. Ask again until it is.
@@ -49,17 +63,23 @@ class StoreCatalog {
   // can say why. In the end it throws RefusedForNow.
   void require_headway() const;
 
+  Look begin_look() { return ++looks_; }
   // Returns the older of the two copies, if the blob had another.
-  std::optional<StoredBlob> add(const StoredBlob& blob);
-  void add_image(JobId job) { entries_[image_id(job)].listing = listing_; }
-  void doubt(const StoredBlob& blob);
+  std::optional<StoredBlob> add(const StoredBlob& blob, Look look);
+  // Does nothing if a later look has told of the image.
+  void set_image(JobId job, uint32_t tiles, Look look);
   void erase(const BlobId& id);
   // Erases an entry that a whole listing has not shown, and returns true if it did.
   bool erase_if_unlisted(const BlobId& id);
+  void end_listing_of_blobs(Look look);
+  void end_listing_of_images(Look look) { images_listed_ = look; }
 
-  void begin_listing() { ++listing_; }
-  void end_listing_of_blobs() { blobs_listed_ = listing_; }
-  void end_listing_of_images() { images_listed_ = listing_; }
+  // These take the key of a pack, or of a blob's first part.
+  void doubt(const std::string& key);
+  void lift_doubt(const std::string& key);
+  std::map<std::string, Doubt>& doubts() { return doubts_; }
+  // Whether a pack of the job's is in doubt, and may yet prove sound.
+  bool has_hope_for(JobId job) const;
 
   const std::map<BlobId, Entry>& entries() const { return entries_; }
   uint64_t blobs() const { return blobs_; }
@@ -71,8 +91,14 @@ class StoreCatalog {
   std::set<BlobId> wanted;
   std::map<BlobId, uint64_t> arriving;  // The generations that workers have been told to put.
   bool wants_a_listing = false;
+  Instant last_page;           // When a listing last got on.
+  bool is_backing_up = false;  // Nothing is collected meanwhile.
 
  private:
+  bool is_unlisted(const Entry& entry) const {
+    return entry.seen < (entry.is_an_image() ? images_listed_ : blobs_listed_);
+  }
+
   const Runtime& runtime_;
   const StoreKeys keys_;
   StoreLink* const link_;
@@ -80,9 +106,10 @@ class StoreCatalog {
   uint64_t blobs_ = 0;
   uint64_t blob_bytes_ = 0;
   uint64_t losses_ = 0;
-  uint32_t listing_ = 0;
-  uint32_t blobs_listed_ = 0;
-  uint32_t images_listed_ = 0;
+  std::map<std::string, Doubt> doubts_;
+  Look looks_ = 0;
+  Look blobs_listed_ = 0;
+  Look images_listed_ = 0;
   Instant last_want_;
   Instant last_headway_ = runtime_.now();
 };

@@ -9,43 +9,97 @@ StoredImage::StoredImage(LeaderContext& context, JobId job, uint32_t tiles, bool
       on_change_(std::move(on_change)),
       is_presumed_whole_(was_whole),
       packs_by_tile_(tiles) {
+  begin_listing();
+}
+
+void StoredImage::review(bool should_be_whole) {
+  if (is_listing_) return;
+  StoreCatalog& store = context_.store;
+  const auto is_lifted = [&](const std::string& key) { return !store.doubts().contains(key); };
+  const bool is_due = is_whole()
+                          ? store.has_image(job_, static_cast<uint32_t>(tiles_stored_)) == false
+                          : should_be_whole && context_.runtime.now() - listed_at_ >= kRepairDelay;
+  if (std::erase_if(doubted_, is_lifted) > 0 || is_due) begin_listing();
+}
+
+void StoredImage::begin_listing() {
+  is_listing_ = true;
+  unlisted_ = packs_;
   list("");
 }
 
 void StoredImage::list(const std::string& after) {
-  const auto take = [this, after](const ObjectStore::Answer& page) {
+  const auto hear = [this, after](const ObjectStore::Answer& page) {
     if (!page.ok())
       return context_.runtime.after(kCostlyPeriod, lifetime_.guard([this, after] { list(after); }));
+    bool has_news = false;
     for (const ObjectStore::Entry& entry : page.entries) {
-      if (StoreKeys::pack_at(entry.key).value_or(Pack{}).bytes() == entry.bytes) add(entry.key);
+      if (StoreKeys::pack_at(entry.key).value_or(Pack{}).bytes() != entry.bytes) continue;
+      unlisted_.erase(entry.key);
+      has_news |= take(entry.key);
     }
-    if (page.has_more) return list(page.entries.empty() ? after : page.entries.back().key);
-    is_presumed_whole_ = false;
-    on_change_();
+    if (!page.has_more) return end_listing();
+    if (has_news) note_change();
+    list(page.entries.empty() ? after : page.entries.back().key);
   };
-  context_.store.link().list(context_.store.keys().image(job_), after, lifetime_.guard(take));
+  context_.store.link().list(context_.store.keys().image(job_), after, lifetime_.guard(hear));
 }
 
+void StoredImage::end_listing() {
+  is_listing_ = is_presumed_whole_ = false;
+  listed_at_ = context_.runtime.now();
+  if (!unlisted_.empty()) drop(std::exchange(unlisted_, {}));
+  note_change();
+}
+
+// A pack that is in doubt may have been put again, or the report may be older than the doubt.
 void StoredImage::add(const std::string& key) {
-  if (packs_.contains(key)) return;
+  if (take(key)) note_change();
+  const auto doubt = context_.store.doubts().find(key);
+  if (doubt != context_.store.doubts().end() && doubt->second.next_reading != Instant::max())
+    doubt->second.next_reading = {};
+}
+
+bool StoredImage::take(const std::string& key) {
+  if (packs_.contains(key)) return false;
   const std::optional<Pack> pack = StoreKeys::pack_at(key);
-  if (!pack || !key.starts_with(context_.store.keys().image(job_))) return;
+  if (!pack || !key.starts_with(context_.store.keys().image(job_))) return false;
+  if (context_.store.doubts().contains(key)) {
+    doubted_.insert(key);
+    return false;
+  }
   const std::string& kept = *packs_.insert(key).first;
   for (const Pack::Tile& tile : pack->tiles) {
     if (tile.tile >= packs_by_tile_.size()) continue;
     if (packs_by_tile_[tile.tile] == nullptr) ++tiles_stored_;
     packs_by_tile_[tile.tile] = &kept;
   }
-  context_.store.add_image(job_);
-  on_change_();
+  return true;
+}
+
+void StoredImage::doubt(const std::string& key) {
+  if (!packs_.contains(key)) return;
+  context_.store.doubt(key);
+  doubted_.insert(key);
+  drop({key});
+  note_change();
 }
 
 // Another pack may have some of the same tiles.
-void StoredImage::doubt(const std::string& key) {
-  if (packs_.erase(key) == 0) return;
+void StoredImage::drop(const std::set<std::string>& keys) {
   std::ranges::fill(packs_by_tile_, nullptr);
   tiles_stored_ = 0;
-  for (const std::string& other : std::exchange(packs_, {})) add(other);
+  for (const std::string& other : std::exchange(packs_, {})) {
+    if (!keys.contains(other)) take(other);
+  }
+}
+
+void StoredImage::note_change() {
+  StoreCatalog& store = context_.store;
+  if (!is_presumed_whole_ && (is_listed() || is_whole()) &&
+      (!packs_.empty() || store.entries().contains(image_id(job_))))
+    store.set_image(job_, is_whole() ? static_cast<uint32_t>(tiles_stored_) : 0,
+                    store.begin_look());
   on_change_();
 }
 

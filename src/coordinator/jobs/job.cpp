@@ -99,14 +99,14 @@ void Job::open() {
       if (!tracing_) next_mending_ = {};
     };
     image_ = std::make_unique<StoredImage>(context_, id_, film_->recorded().size(),
-                                           record_.is_stored(), note_change);
+                                           context_.farm.vouches_for(record_), note_change);
     film_->set_stored_image(image_.get());
   }
   membership_revision_ = 0;
 }
 
 bool Job::can_close() const {
-  return has_ended() && !tracing_ && !intended_counts_ &&
+  return has_ended() && !tracing_ && !intended_counts_ && !awaits_its_listing() &&
          intended_.is_stored() == record_.is_stored() && !(needs_tracing() && obstacle().empty());
 }
 
@@ -141,6 +141,7 @@ bool Job::needs_attention() const {
 }
 
 bool Job::has_lost_tiles() const {
+  if (store_may_have_more()) return false;
   if (is_open()) return !film_->lost_tiles().empty();
   return findings_.has_lost_tiles && audited_at_ == membership_.copies_revision();
 }
@@ -182,7 +183,7 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (!is_open()) return;
   if (!has_ended()) film_->adopt_keepers(worker, report);
   for (const std::string& pack : report.packs()) {
-    if (image_) image_->add(pack);
+    if (image_ && report.store() == context_.farm.store()) image_->add(pack);
   }
   stalls_.hear(worker, report);
   stuck_.erase(worker);
@@ -199,6 +200,7 @@ void Job::note_election() {
 bool Job::review(const Job* refined) {
   // Until the workers have said what they have, the tiles of a finished image would seem lost.
   if (has_ended() && !tracing_ && !membership_.all_have_reported_on(record_.number())) return false;
+  if (awaits_its_listing()) return false;
   const Instant now = context_.runtime.now();
   incidents_.review(tracing_ && !is_ending(), intended_);
   if (!tracing_ || film_->is_started()) std::string().swap(shot_text_);
@@ -299,7 +301,7 @@ void Job::record_counts() {
   if (!previewed && !done && !is_time_to_record()) return;
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
-  intended_.set_is_stored(done && is_stored());
+  context_.farm.set_vouched_for(intended_, done && is_stored());
   if (done && !is_ending() && (!image_ || is_stored())) intend_ending(pb::JobRecord::DONE);
   intended_.set_counted_at(context_.runtime.unix_seconds());
   intended_.set_least_samples(least);

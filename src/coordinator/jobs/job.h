@@ -73,7 +73,8 @@ class Job {
   // may have. Such a job expires as soon as it may, or that drain might never end.
   bool holds_up_a_drain() const;
 
-  // Whether the store has its finished image.
+  // Whether the store is to have its finished image, and whether it has.
+  bool is_for_the_store() const;
   bool is_stored() const;
   void doubt_pack(const std::string& key);
   // Whether all its samples are recorded, and it will be done once the store has them.
@@ -163,7 +164,8 @@ class Job {
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
   bool has_lost_tiles() const;
-  bool is_for_the_store() const;
+  bool store_may_have_more() const;
+  bool awaits_its_listing() const;
   void review_stored_image();
   bool may_have_more(WorkerNumber worker) const;
   bool review_keepers();

@@ -11,7 +11,22 @@ bool Job::is_for_the_store() const {
 }
 
 bool Job::is_stored() const {
-  return image_ ? image_->is_whole() : record_.is_stored() && context_.store.may_have_image(id_);
+  if (image_) return image_->is_whole();
+  return record_.is_stored() && context_.store.has_image(id_, record_.tiles())
+                                    .value_or(context_.farm.vouches_for(record_));
+}
+
+bool Job::store_may_have_more() const {
+  if (!is_for_the_store()) return false;
+  const bool is_listed =
+      image_ ? image_->is_listed() : context_.store.has_image(id_, record_.tiles()).has_value();
+  return !is_listed || context_.store.has_hope_for(id_);
+}
+
+// A store that has been moved probably has the image, so none of it is put or traced again yet.
+bool Job::awaits_its_listing() const {
+  return image_ && record_.ending() == pb::JobRecord::DONE && !image_->is_listed() && !image_->is_whole() &&
+         !context_.store.is_failing;
 }
 
 void Job::doubt_pack(const std::string& key) {
@@ -31,11 +46,11 @@ bool Job::is_held_up_by_the_store() const {
 }
 
 void Job::review_stored_image() {
+  image_->review(has_ended());
   if (record_.least_samples() < record_.samples() || intended_counts_) return;
-  if (intended_.is_stored() == is_stored() && (is_ending() || !is_stored())) return;
-  intended_.set_is_stored(is_stored());
-  if (is_stored() && !is_ending()) intend_ending(pb::JobRecord::DONE);
-  save(std::nullopt);
+  const bool ends = is_stored() && !is_ending();
+  if (ends) intend_ending(pb::JobRecord::DONE);
+  if (context_.farm.set_vouched_for(intended_, is_stored()) || ends) save(std::nullopt);
 }
 
 void Job::evict() {

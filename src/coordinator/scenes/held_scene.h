@@ -7,6 +7,7 @@
 #include "coordinator/scenes/hot_region_balancer.h"
 #include "coordinator/scenes/region_copies.h"
 #include "coordinator/scenes/store_check.h"
+#include "coordinator/stored/roll_call.h"
 #include "protocol/server_table.h"
 
 namespace ferry {
@@ -104,13 +105,16 @@ class HeldScene {
   // Has the store given what it lacks. Returns how many blobs it looked at.
   size_t review_store(const BlobDirectory& directory);
   // Whether the store has all of it, as far as is known.
-  bool is_stored() const { return record_.is_stored() && store_check_.lacking().value_or(0) == 0; }
+  bool is_stored() const;
   // Whether the store has had all of it, and whatever that lacks now is on a worker.
   bool can_be_fetched() const {
     return is_readable_ && record_.is_stored() && store_check_.lost() == 0;
   }
   // Whether a push of it can be acknowledged.
   bool is_saved() const;
+  RollCall& roll_call() { return roll_call_; }
+  // Null until its index has been read.
+  const std::shared_ptr<const BlobHolds::SceneBlobs>& known_blobs() const { return known_blobs_; }
   // Call it at each review of a job that is to be traced.
   void demand();
   bool is_in_demand() const { return is_in_demand_; }
@@ -210,6 +214,7 @@ class HeldScene {
   bool fullness_is_stale_ = false;
   Instant fullness_at_;
   StoreCheck store_check_;
+  RollCall roll_call_{context_};
   bool spares_textures_ = false;
   bool pages_on_demand_ = false;  // This and the next are as in the workers' plans.
   std::vector<BlobId> whole_textures_;

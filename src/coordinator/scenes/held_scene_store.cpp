@@ -14,19 +14,23 @@ size_t HeldScene::review_store(const BlobDirectory& directory) {
   }
   const size_t work =
       known_blobs_ ? store_check_.advance(known_blobs_->ids, context_, directory) : 0;
-  if (!record_.is_stored() && store_check_.has_passed(context_.store)) {
-    record_.set_is_stored(true);
-    if (record_.state() == pb::SceneRecord::HELD) save();
-  }
+  const std::optional<size_t> lacking = store_check_.lacking();
+  if (lacking && context_.farm.set_vouched_for(record_, *lacking == 0) && record_.was_held())
+    save();
   if (record_.is_stored() && store_check_.lost() > 0) context_.store.look_again();
   return work;
 }
 
-// While a new leader cannot list the store, the word of an earlier one stands.
+bool HeldScene::is_stored() const {
+  const std::optional<size_t> lacking = store_check_.lacking();
+  return lacking ? *lacking == 0 : context_.farm.vouches_for(record_);
+}
+
+// While a new leader cannot list the store, an earlier one's word on the same store stands.
 bool HeldScene::is_saved() const {
   if (!context_.store.exists()) return is_held() && is_fully_copied();
   if (!context_.store.is_listed())
-    return is_held() && record_.is_stored() && !context_.store.trouble.empty();
+    return is_held() && is_stored() && !context_.store.trouble.empty();
   return is_held() && store_check_.has_passed(context_.store);
 }
 

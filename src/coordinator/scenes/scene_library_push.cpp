@@ -10,6 +10,12 @@ namespace {
 
 constexpr uint64_t kMaxIndexBytes = 512 * kMegabyte;
 
+// A scene can be whole on the workers without the textures that only the store had.
+bool needs_no_upload(const HeldScene& scene) {
+  return scene.is_saved() ||
+         (scene.is_whole() && (scene.can_be_fetched() || !scene.record().is_stored()));
+}
+
 }  // namespace
 
 // Answers a push that has been made already, or that is late. Every step of a push begins with it.
@@ -40,7 +46,7 @@ void SceneLibrary::push(const pb::PushRequest& request, const std::string& artis
   if (!scenes_.contains(id.hex()) || !scenes_.at(id.hex()).record().was_held())
     membership_.require_writers();
   if (const auto known = scenes_.find(id.hex());
-      known != scenes_.end() && (known->second.is_whole() || known->second.is_saved()) &&
+      known != scenes_.end() && needs_no_upload(known->second) &&
       known->second.record().state() != pb::SceneRecord::UPLOADING) {
     // A lone worker's copies will count as enough in a moment.
     if (!known->second.replace_absent_holders() && membership_.writable().size() != 1 &&
@@ -173,13 +179,16 @@ std::string SceneLibrary::give_name(const Push& push, Election::Writes& writes) 
 
 void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiResponse response) {
   const std::string& name = push.request.name();
-  const bool is_complete = scene.is_saved() && response.wanted().empty();
+  const bool is_complete =
+      !scene.roll_call().holds_up(push.request.change_key(), scene.known_blobs()) &&
+      scene.is_saved() && response.wanted().empty();
   if (!is_complete && response.wanted().empty() && !scene.is_stored())
     context_.store.require_headway();
   check_room_for_name_of(push);
   Election::Writes writes;
   std::string replaced;
   if (is_complete) {
+    scene.roll_call().forget(push.request.change_key());
     if (takes_its_name(push)) replaced = give_name(push, writes);
     std::vector<std::string> subjects = {name, scene.record().index().id()};
     if (!replaced.empty()) subjects.push_back(replaced);

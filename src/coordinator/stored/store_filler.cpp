@@ -74,6 +74,7 @@ void StoreFiller::call(WorkerNumber worker, Line& line) {
     line.ordered.insert(line.waiting.front());
   pb::Request request;
   request.mutable_store_blobs()->set_lanes(lanes);
+  request.mutable_store_blobs()->set_store(context_.farm.store());
   for (const BlobId& id : line.ordered) {
     pb::StoreOrder& order = *request.mutable_store_blobs()->add_orders();
     order.mutable_blob()->set_id(id.hex());
@@ -96,7 +97,7 @@ void StoreFiller::hear(WorkerNumber worker, const pb::Response& response) {
     store.arriving.erase(blob.id);
     if (!order.error().empty()) {
       ++failures;
-    } else if (const std::optional<StoredBlob> older = store.add(blob)) {
+    } else if (const std::optional<StoredBlob> older = store.add(blob, store.begin_look())) {
       collector_.add_duplicate(*older);
     }
   }

@@ -17,7 +17,7 @@ StoreKeeper::StoreKeeper(LeaderContext& context, const Membership& membership,
       membership_(membership),
       collector_(context, entries),
       filler_(context, membership, directory, collector_),
-      backups_(context, entries) {
+      inspector_(context, entries) {
   if (entries.contains(Restorer::kClaimKey)) context.store.claim = entries.at(Restorer::kClaimKey);
   if (context.store.exists()) mark();
 }
@@ -64,10 +64,10 @@ void StoreKeeper::review() {
   review_trouble();
   if (!context_.farm.store_is_marked()) return;
   filler_.review();
+  inspector_.review();
   if (!collector_.is_busy()) lister_.review();
   if (lister_.is_busy()) return;
-  backups_.review();
-  if (backups_.under_way().empty() && is_superseded_ == false) collector_.review();
+  if (!context_.store.is_backing_up && is_superseded_ == false) collector_.review();
 }
 
 void StoreKeeper::review_trouble() {

@@ -1,8 +1,8 @@
 #pragma once
 
-#include "coordinator/stored/backup_maker.h"
 #include "coordinator/stored/store_collector.h"
 #include "coordinator/stored/store_filler.h"
+#include "coordinator/stored/store_inspector.h"
 #include "coordinator/stored/store_lister.h"
 
 namespace ferry {
@@ -15,7 +15,6 @@ class StoreKeeper {
 
   // Call it once a tick, once all that etcd has is held.
   void review();
-  BackupMaker& backups() { return backups_; }
 
  private:
   void mark();
@@ -28,7 +27,7 @@ class StoreKeeper {
   StoreCollector collector_;
   StoreLister lister_{context_, collector_};
   StoreFiller filler_;
-  BackupMaker backups_;
+  StoreInspector inspector_;
   // Whether a farm that was restored has taken over the folder. Unset until the store has said.
   std::optional<bool> is_superseded_;
   Lifetime lifetime_;

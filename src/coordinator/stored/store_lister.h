@@ -27,12 +27,15 @@ class StoreLister {
   void list_blobs(const std::string& prefix, const std::string& after, std::optional<Tally> tally);
   void conclude(const Tally& tally);
   void list_images(const std::string& after);
+  void conclude_image();
 
   LeaderContext& context_;
   StoreCollector& collector_;
   int ranges_left_ = 0;
   bool lists_images_ = false;
-  Instant last_page_;
+  StoreCatalog::Look look_ = 0;
+  std::optional<JobId> image_;     // The one whose packs are being listed.
+  std::vector<bool> has_tile_;     // Of that image.
   Duration pause_ = kRepairDelay;  // Before a listing that has been asked for.
   Lifetime lifetime_;
 };

@@ -4,14 +4,13 @@
 
 namespace ferry {
 
-// What backups have pinned in the store (StoreKeys::pins). A backup opens its pin before it reads
-// etcd. So if a reading shows no open pin, no backup needs what was garbage before, unless it is
-// pinned.
+// What backups have pinned in the store (StoreKeys::pins). Nothing is collected while a backup is
+// being made, so none needs anything that it has not pinned.
 class StorePins {
  public:
   explicit StorePins(LeaderContext& context) : context_(context) {}
 
-  // `done` gets false if a pin is open, or cannot be read.
+  // `done` gets false if a pin is damaged, or cannot be read.
   void read(const std::function<void(bool are_known)>& done) { list("", {}, done); }
   // As of the last reading.
   bool has(const BlobId& id) const;

@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "protocol/stored/store_keys.h"
-
 namespace ferry {
 
 MountedStore::Answer MountedStore::lacks(const std::string& marker) {
@@ -12,9 +10,7 @@ MountedStore::Answer MountedStore::lacks(const std::string& marker) {
 }
 
 void MountedStore::put(std::string key, std::shared_ptr<const Bytes> bytes, Done done) {
-  const std::optional<StoreKeys::Backup> backup = StoreKeys::backup_at(key);
-  call(backup ? StoreKeys(backup->farm).pins() : key,
-       std::bind_front(&ObjectStore::put, folder_.get(), key, bytes), done);
+  call(key, std::bind_front(&ObjectStore::put, folder_.get(), key, bytes), done);
 }
 
 // What is found is checked by its reader, so only an absence costs more calls.
@@ -36,17 +32,22 @@ void MountedStore::remove(std::string key, Done done) {
 
 void MountedStore::call(const std::string& key, const std::function<void(Done)>& make,
                         const Done& done) {
-  const std::string marker = StoreKeys::around(key).marker();
-  if (key == marker || key.starts_with(StoreKeys::kBackups)) return make(done);
-  require(marker, done, [=, this] {
-    make([=, this](const Answer& answer) { require(marker, done, std::bind_front(done, answer)); });
+  const std::string marker = marker_for_(key);
+  if (marker.empty()) return make(done);
+  require(marker, done, [=, this](uint64_t) {
+    make([=, this](const Answer& answer) {
+      require(marker, done, [=](uint64_t volume) {
+        const bool is_believed = answer.ok() || answer.status == Status::kMissing;
+        done(is_believed && answer.volume != volume ? lacks(marker) : answer);
+      });
+    });
   });
 }
 
 void MountedStore::require(const std::string& marker, const Done& fail,
-                           const std::function<void()>& then) {
+                           const std::function<void(uint64_t)>& then) {
   folder_->get(marker, std::nullopt, [=](const Answer& answer) {
-    if (answer.ok()) return then();
+    if (answer.ok()) return then(answer.volume);
     fail(answer.status == Status::kMissing ? lacks(marker) : answer);
   });
 }

@@ -33,6 +33,10 @@ class Fields {
   std::string_view rest_;
 };
 
+std::string suffix_for(uint64_t generation) {
+  return generation == 0 ? "" : fmt::format(".{:016x}", generation);
+}
+
 }  // namespace
 
 uint64_t Pack::bytes() const {
@@ -45,9 +49,13 @@ StoreKeys::StoreKeys(uint64_t farm) : folder_(fmt::format("{:016x}/", farm)) {}
 
 StoreKeys StoreKeys::around(std::string_view key) { return StoreKeys(Fields(key).number()); }
 
+std::string StoreKeys::uploads_of(const BlobId& id) const {
+  return fmt::format("{0}{1:.2}/{1}", blobs(), id.hex());
+}
+
 std::string StoreKeys::of(const StoredBlob& blob, uint64_t part) const {
-  return fmt::format("{0}{1:.2}/{1}-{2:016x}-{3:x}-{4:x}", blobs(), blob.id.hex(), blob.generation,
-                     blob.bytes, part);
+  return fmt::format("{}-{:016x}-{:x}-{:x}", uploads_of(blob.id), blob.generation, blob.bytes,
+                     part);
 }
 
 std::string StoreKeys::image(JobId job) const { return fmt::format("{}{:016x}/", images(), job); }
@@ -63,8 +71,17 @@ std::string StoreKeys::pin(const std::string& name, ByteView ids) const {
   return fmt::format("{}{}.{}", pins(), name, BlobId::of(ids).hex());
 }
 
-std::string StoreKeys::backup(const std::string& name) const {
-  return fmt::format("{}{:.16}.{}", kBackups, folder_, name);
+std::string StoreKeys::Backup::key() const {
+  return fmt::format("{}{:016x}{}.{}", kBackups, farm, suffix_for(generation), name);
+}
+
+std::string StoreKeys::Backup::pin(ByteView ids) const {
+  return StoreKeys(farm).pin(name + suffix_for(generation), ids);
+}
+
+bool StoreKeys::Backup::owns(std::string_view object) const {
+  return object == key() || object.substr(0, object.rfind('.') + 1) ==
+                                StoreKeys(farm).pins_of(name + suffix_for(generation));
 }
 
 bool StoreKeys::is_a_backups_name(std::string_view name) {
@@ -80,10 +97,10 @@ std::string StoreKeys::claim_after(std::string_view latest, const std::string& b
 }
 
 std::optional<StoreKeys::Backup> StoreKeys::backup_at(std::string_view key) {
-  Backup backup{Fields(key.substr(key.rfind('/') + 1)).number(),
-                std::string(key.substr(key.rfind('.') + 1))};
-  if (!is_a_backups_name(backup.name) || StoreKeys(backup.farm).backup(backup.name) != key)
-    return std::nullopt;
+  const std::string_view file = key.substr(key.rfind('/') + 1);
+  Fields numbers(file.substr(0, file.rfind('.')));
+  Backup backup{numbers.number(), std::string(file.substr(file.rfind('.') + 1)), numbers.number()};
+  if (!is_a_backups_name(backup.name) || backup.key() != key) return std::nullopt;
   return backup;
 }
 

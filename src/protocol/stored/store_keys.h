@@ -58,9 +58,18 @@ class StoreKeys {
     uint64_t number = 0;
   };
 
+  // One attempt at a backup. A name may be used again, but no generation is, so a deletion that is
+  // delayed can hit no later backup or pin.
   struct Backup {
+    std::string key() const;
+    // The key of a pin of its own, which has these packed ids.
+    std::string pin(ByteView ids) const;
+    // Whether the key is that of its records, or of one of its pins.
+    bool owns(std::string_view object) const;
+
     uint64_t farm = 0;
     std::string name;
+    uint64_t generation = 0;  // Zero if the release d44ac740 made it.
   };
 
   // All farms share this folder, so that a new one can find the backups of any.
@@ -73,6 +82,8 @@ class StoreKeys {
   std::string probe() const { return folder_ + "probe"; }
 
   std::string blobs() const { return folder_ + "blobs/"; }
+  // What the keys of all the blob's uploads begin with.
+  std::string uploads_of(const BlobId& id) const;
   std::string of(const StoredBlob& blob, uint64_t part = 0) const;
 
   std::string images() const { return folder_ + "images/"; }
@@ -85,7 +96,6 @@ class StoreKeys {
   std::string pins_of(const std::string& name) const { return pins() + name + "."; }
   std::string pin(const std::string& name, ByteView ids) const;
 
-  std::string backup(const std::string& name) const;
   static bool is_a_backups_name(std::string_view name);
   // Each restore claims the folder. A later claim sorts before an earlier one.
   std::string claims() const { return folder_ + "claims/"; }

@@ -20,14 +20,23 @@ void StoreLink::open(const std::string& location) {
   try {
     if (!store) {
       store = open_(location);
-      if (store && location.starts_with('/'))
-        store = std::make_unique<MountedStore>(std::move(store));
+      if (store && location.starts_with('/')) {
+        store = std::make_unique<MountedStore>(std::move(store),
+                                               std::bind_front(&StoreLink::marker_for, this));
+      }
     }
   } catch (const Error& error) {
     why_closed_ = error.what();
   }
   if (store_ != store.get()) marker_seen_ = {};
   store_ = store.get();
+  location_ = location;
+}
+
+std::string StoreLink::marker_for(const std::string& key) const {
+  if (key.starts_with(StoreKeys::kBackups)) return own_marker_;
+  const std::string marker = StoreKeys::around(key).marker();
+  return key == marker ? "" : marker;
 }
 
 void StoreLink::put(std::string key, std::shared_ptr<const Bytes> bytes, Done done) {
@@ -56,8 +65,16 @@ void StoreLink::probe_soon(const StoreKeys& keys) {
 }
 
 void StoreLink::list(std::string prefix, std::string after, Done done) {
-  submit(prefix,
-         {&listing_, std::bind_front(&ObjectStore::list, store_, prefix, after), std::move(done)});
+  // A listing may be empty, but only a server that took it for something else finds it missing.
+  const auto make = [store = store_, prefix, after](const Done& hear) {
+    store->list(prefix, after, [hear](Answer page) {
+      if (page.status == Status::kMissing)
+        page = {Status::kRefused,
+                "it cannot be listed, so its address may be wrong: " + page.error};
+      hear(std::move(page));
+    });
+  };
+  submit(prefix, {&listing_, make, std::move(done)});
 }
 
 void StoreLink::remove(std::string key, Done done) {
@@ -71,14 +88,14 @@ void StoreLink::submit(const std::string& key, Call call) {
     };
     return start(std::move(call));
   }
-  const std::string marker = StoreKeys::around(key).marker();
-  if (key == marker || key.starts_with(StoreKeys::kBackups) ||
-      runtime_.now() - marker_seen_ < kMarkerLifetime)
+  const std::string marker = marker_for(key);
+  if (marker.empty() || runtime_.now() - marker_seen_ < kMarkerLifetime)
     return start(std::move(call));
   awaiting_the_marker_.push_back(std::move(call));
   if (awaiting_the_marker_.size() > 1 && runtime_.now() - marker_asked_for_ < kBlip) return;
   marker_asked_for_ = runtime_.now();
-  const auto go_on = [this, marker](Answer answer) {
+  const auto go_on = [this, marker, asked = store_](Answer answer) {
+    if (asked != store_) answer = {Status::kUnavailable, "the farm has just moved its store"};
     if (answer.ok()) marker_seen_ = runtime_.now();
     if (answer.status == Status::kMissing) answer = MountedStore::lacks(marker);
     for (Call& waiting : std::exchange(awaiting_the_marker_, {})) {

@@ -16,6 +16,9 @@ class StoreLink final : public ObjectStore {
 
   // An empty location changes nothing.
   void open(const std::string& location);
+  const std::string& location() const { return location_; }
+  // Backups are outside the folders of all farms, so calls for them need this farm's marker.
+  void set_farm(uint64_t farm) { own_marker_ = StoreKeys(farm).marker(); }
   bool is_open() const { return !stores_.empty(); }
 
   void put(std::string key, std::shared_ptr<const Bytes> bytes, Done done) override;
@@ -41,6 +44,7 @@ class StoreLink final : public ObjectStore {
     Done done;
   };
 
+  std::string marker_for(const std::string& key) const;
   void submit(const std::string& key, Call call);
   void start(Call call);
   void probe_soon(const StoreKeys& keys);
@@ -53,6 +57,8 @@ class StoreLink final : public ObjectStore {
   // One that the farm has moved from is kept, since its calls must still end.
   std::map<std::string, std::unique_ptr<ObjectStore>> stores_;
   ObjectStore* store_ = nullptr;
+  std::string location_;
+  std::string own_marker_;
   std::string why_closed_ = "this node has not been told where the store is";
   Instant marker_seen_;
   Instant marker_asked_for_;

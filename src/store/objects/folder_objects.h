@@ -2,12 +2,16 @@
 
 #include <filesystem>
 
+#include "base/system/file.h"
 #include "store/objects/blocking_objects.h"
 
 namespace ferry {
 
 // Objects as files under a folder that many machines share. It never makes that folder, and while
 // the folder is absent every call is kUnavailable. Nothing stays in the page cache.
+//
+// Each answer is true of the one volume that it names, whatever is mounted meanwhile, and no
+// absence is taken from the cache of an NFS client.
 class FolderObjects final : public BlockingObjects {
  public:
   explicit FolderObjects(std::filesystem::path root) : root_(std::move(root)) {}
@@ -19,10 +23,8 @@ class FolderObjects final : public BlockingObjects {
   Answer remove(const std::string& key, CallProgress& progress) override;
 
  private:
-  void require_root() const;
+  File open_root() const;
   void make_folders_of(const std::string& key) const;
-  // The keys of a folder's files, and those of its folders with a slash at the end. Sorted.
-  std::vector<std::string> children_of(const std::string& folder, CallProgress& progress) const;
 
   const std::filesystem::path root_;
 };

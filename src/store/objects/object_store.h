@@ -46,6 +46,7 @@ class ObjectStore {
     Bytes bytes;                 // Of `get`.
     std::vector<Entry> entries;  // Of `list`, sorted by key.
     bool has_more = false;       // Of `list`: ask again, after the last of the entries.
+    uint64_t volume = 0;         // Of a folder: it tells apart what may be mounted there.
   };
   using Done = std::function<void(Answer)>;
 

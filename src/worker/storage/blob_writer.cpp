@@ -16,6 +16,8 @@ float lanes_for(const StoredBlob& blob) {
 }  // namespace
 
 void BlobWriter::serve(const pb::StoreOrders& request, const Endpoint::Respond& respond) {
+  if (request.store() != store_.location())
+    return respond(error_response("this worker has yet to hear where the store is"));
   decltype(ordered_) ordered;
   for (const pb::StoreOrder& order : request.orders()) {
     const std::pair name(blob_id(order.blob()), order.generation());

@@ -60,10 +60,11 @@ void ImageWriter::want(JobId job, Image& image, uint32_t tile) {
 }
 
 // A pack whose tiles are still wanted long after it was reported has been found damaged.
+// Nor is one of any use that is in a store which the farm has left.
 void ImageWriter::review() {
   for (auto& [job, image] : images_) {
     for (Put& put : std::exchange(image.reported, {})) {
-      if (context_.runtime.now() - put.at < kSlowCallTimeout) {
+      if (context_.runtime.now() - put.at < kSlowCallTimeout && put.location == store_.location()) {
         image.reported.push_back(std::move(put));
         continue;
       }
@@ -108,11 +109,12 @@ void ImageWriter::write_pack(JobId job, Image& image) {
 
   const auto bytes = std::make_shared<Bytes>(pack.bytes());
   const Runtime::Task count_one = countdown(pack.tiles.size(), [this, pack, bytes] {
-    if (bytes->empty()) return context_.runtime.after({}, [this, pack] { finish(pack, false); });
+    if (bytes->empty()) return context_.runtime.after({}, [this, pack] { finish(pack, {}); });
     store_.put(StoreKeys(context_.cluster.farm).of(pack), bytes,
-               [this, pack, began = context_.runtime.now()](const ObjectStore::Answer& answer) {
+               [this, pack, began = context_.runtime.now(),
+                location = store_.location()](const ObjectStore::Answer& answer) {
                  window_.hear_of_one(answer.ok(), began, under_way_, context_.runtime.now());
-                 finish(pack, answer.ok());
+                 finish(pack, answer.ok() ? std::optional(location) : std::nullopt);
                });
   });
   for (size_t offset = 0; const Pack::Tile& tile : pack.tiles) {
@@ -125,17 +127,17 @@ void ImageWriter::write_pack(JobId job, Image& image) {
   }
 }
 
-void ImageWriter::finish(const Pack& pack, bool is_stored) {
+void ImageWriter::finish(const Pack& pack, const std::optional<std::string>& location) {
   --under_way_;
   bytes_in_hand_ -= pack.bytes();
-  failures_in_a_row_ = is_stored ? 0 : failures_in_a_row_ + 1;
+  failures_in_a_row_ = location ? 0 : failures_in_a_row_ + 1;
   write_soon();
   const auto found = images_.find(pack.job);
   if (found == images_.end()) return;
   Image& image = found->second;
   image.under_way -= min(image.under_way, 1U);  // The job may have been closed and opened again.
-  if (is_stored) {
-    image.reported.push_back({pack, context_.runtime.now()});
+  if (location) {
+    image.reported.push_back({pack, *location, context_.runtime.now()});
     return on_stored_(pack.job,
                       image.unfinished.empty() && image.ready.empty() && image.under_way == 0);
   }
@@ -147,8 +149,11 @@ void ImageWriter::finish(const Pack& pack, bool is_stored) {
 void ImageWriter::describe(JobId job, pb::JobReport& report) const {
   const auto image = images_.find(job);
   if (image == images_.end()) return;
-  for (const Put& put : image->second.reported)
+  for (const Put& put : image->second.reported) {
+    if (put.location != store_.location()) continue;
+    report.set_store(put.location);
     report.add_packs(StoreKeys(context_.cluster.farm).of(put.pack));
+  }
 }
 
 }  // namespace ferry

@@ -27,6 +27,7 @@ class ImageWriter {
  private:
   struct Put {
     Pack pack;
+    std::string location;
     Instant at;
   };
   // Each tile that the plan wants stored is in one of the three sets.
@@ -44,7 +45,8 @@ class ImageWriter {
   void review();
   void write_soon();
   void write_pack(JobId job, Image& image);
-  void finish(const Pack& pack, bool is_stored);
+  // `location` is that of the store which has taken it, if one has.
+  void finish(const Pack& pack, const std::optional<std::string>& location);
 
   const WorkerContext& context_;
   StoreLink& store_;

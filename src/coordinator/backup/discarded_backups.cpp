@@ -1,0 +1,77 @@
+#include "coordinator/backup/discarded_backups.h"
+
+#include <sstream>
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMostRemembered = 256;
+
+}  // namespace
+
+DiscardedBackups::DiscardedBackups(LeaderContext& context, const Election::Entries& entries)
+    : context_(context) {
+  if (!entries.contains(kKey)) return;
+  std::istringstream keys(entries.at(kKey));
+  for (std::string key; keys >> key;) {
+    if (const auto backup = StoreKeys::backup_at(key)) backups_.push_back(*backup);
+  }
+}
+
+bool DiscardedBackups::own(const std::string& key) const {
+  return std::ranges::any_of(backups_, [&](const StoreKeys::Backup& backup) {
+    return key.find(backup.name) != std::string::npos && backup.owns(key);
+  });
+}
+
+void DiscardedBackups::add(const StoreKeys::Backup& backup, Election::Writes& writes) {
+  backups_.push_back(backup);
+  if (backups_.size() > kMostRemembered) backups_.pop_front();
+  std::string& keys = writes[kKey].emplace();
+  for (const StoreKeys::Backup& one : backups_) keys += one.key() + " ";
+  last_news_ = context_.runtime.now();
+  next_sweep_ = last_news_ + kRepairDelay;
+}
+
+void DiscardedBackups::review() {
+  if (!backups_.empty() && context_.runtime.now() >= next_sweep_) sweep([] {});
+}
+
+// The records go first, so that no backup outlasts its pin.
+void DiscardedBackups::sweep(const Runtime::Task& done) {
+  next_sweep_ = Instant::max();
+  const auto finish = [this, done](bool has_succeeded) {
+    const Instant now = context_.runtime.now();
+    if (!has_succeeded) last_news_ = now;
+    next_sweep_ = now + std::clamp<Duration>((now - last_news_) / 2, kRepairDelay, kListingPeriod);
+    done();
+  };
+  sweep_folder(std::string(StoreKeys::kBackups), "", [this, finish](bool has_succeeded) {
+    if (!has_succeeded) return finish(false);
+    sweep_folder(context_.store.keys().pins(), "", finish);
+  });
+}
+
+void DiscardedBackups::sweep_folder(const std::string& folder, const std::string& after,
+                                    const Done& done) {
+  const auto take = [=, this](const ObjectStore::Answer& page) {
+    if (!page.ok()) return done(false);
+    const auto found = std::ranges::find_if(
+        page.entries, std::bind_front(&DiscardedBackups::own, this), &ObjectStore::Entry::key);
+    if (found == page.entries.end()) {
+      if (!page.has_more) return done(true);
+      return sweep_folder(folder, page.entries.empty() ? after : page.entries.back().key, done);
+    }
+    const auto go_on = [=, this, key = found->key](const ObjectStore::Answer& answer) {
+      if (!answer.ok()) return done(false);
+      sweep_folder(folder, key, done);
+    };
+    // Until etcd has the record, another leader could finish the backup.
+    context_.election.confirm([this, go_on, key = found->key] {
+      context_.store.link().remove(key, lifetime_.guard(go_on));
+    });
+  };
+  context_.store.link().list(folder, after, lifetime_.guard(take));
+}
+
+}  // namespace ferry

@@ -1,0 +1,160 @@
+#include "simulator/stored_farm.h"
+
+namespace ferry::simulator {
+namespace {
+
+using StoredMeansStored = StoredFarm;
+
+TEST_F(StoredMeansStored, APushStoresAgainWhatTheStoreHasLostUnnoticed) {
+  const std::vector<std::string> keys = keys_in("blobs");
+  for (size_t i = 0; i < keys.size(); i += 3) bucket_.remove(keys[i]);
+  bucket_.put(keys[1], {1});
+  ASSERT_TRUE(push_again().scene().held());
+  EXPECT_TRUE(has_all(bucket_, scene_.blobs));
+}
+
+TEST_F(StoredMeansStored, APushAsksForEveryLostBlobThatNoWorkerHas) {
+  scale_to(2);
+  int lost = 0;
+  for (const std::string& key : keys_in("blobs")) {
+    if (StoreKeys::subject_of(key) == scene_.index->id() || lost == 5) continue;
+    bucket_.remove(key);
+    ++lost;
+  }
+  EXPECT_FALSE(push_again().scene().held());
+  run_for(1s);
+  EXPECT_EQ(push_again().wanted_size(), lost);
+}
+
+TEST_F(StoredMeansStored, ASceneThatTheWorkersHaveIsPushedWhileTheStoreIsDown) {
+  bucket_.is_down = true;
+  EXPECT_TRUE(push_again().scene().held());
+  restart_coordinators([] {});
+  EXPECT_TRUE(push_again().scene().held());
+}
+
+TEST_F(StoredMeansStored, ADamagedBlobStaysLostThroughTimeAndElections) {
+  scale_to(0);
+  const std::vector<std::string> keys = keys_in("blobs");
+  const std::string region = *std::ranges::find(
+      keys, std::optional(scene_.index->regions()[0].blob), StoreKeys::subject_of);
+  const Bytes sound = bucket_.objects().at(region);
+  bucket_.put(region, Bytes(sound.size()));
+  scale_to(2);
+  pb::ApiRequest request;
+  request.mutable_submit()->set_request_key("more");
+  request.mutable_submit()->set_refines(orders_[0].job);
+  request.mutable_submit()->set_samples(kMaxSamples);
+  const uint32_t job = ask(request).job().job();
+  ASSERT_TRUE(run_until([&] { return info(job).state() == pb::JobInfo::PAUSED; }, 30s));
+  scale_to(0);
+  run_for(3min);
+  EXPECT_FALSE(ask_about_the_farm().scenes(0).stored());
+  restart_coordinators([] {});
+  EXPECT_FALSE(ask_about_the_farm().scenes(0).stored());
+  bucket_.put(region, sound);
+  run_for(10s);
+  EXPECT_TRUE(ask_about_the_farm().scenes(0).stored());
+}
+
+TEST_F(StoredMeansStored, AMomentOfWrongBytesCostsAnImageOnlyAMoment) {
+  scale_to(0);
+  pb::ApiRequest request;
+  request.mutable_tiles()->set_job(orders_[0].job);
+  request.mutable_tiles()->add_tiles(0);
+  bucket_.garbling = 1;
+  ASSERT_NE(call(request, 3s).status(), pb::ApiResponse::OK);
+  run_for(3s);
+  ASSERT_FALSE(info(orders_[0].job).stored());
+  bucket_.garbling = 0;
+  EXPECT_TRUE(run_until([&] { return call(request, 0s).states_size() == 1; }, 4s));
+}
+
+TEST_F(StoredMeansStored, AnImageThatLacksAPackIsCompletedWithNobodyAsking) {
+  ASSERT_GT(keys_in("images").size(), 1);
+  restart_coordinators([&] { bucket_.remove(keys_in("images").back()); });
+  EXPECT_TRUE(has_image(bucket_, orders_[0]));
+  EXPECT_TRUE(is_listed_as_stored());
+
+  scale_to(0);
+  restart_coordinators([&] { bucket_.put(keys_in("images").back(), {1}); });
+  EXPECT_FALSE(is_listed_as_stored());
+}
+
+TEST_F(StoredMeansStored, ASkyIsNotLostHoweverLongTheStoreCannotBeListed) {
+  finish_one_with_a_sky();
+  scale_to(0);
+  const Artist& artist = place(orders_.emplace_back("ann/again", orders_.back()));
+  ASSERT_TRUE(run_until([&] { return orders_.back().job != 0; }, 30s));
+  restart_coordinators([&] { bucket_.is_down = true; });
+  run_for(kBootingTime + 1min);
+  bucket_.is_down = false;
+  scale_to(2);
+  EXPECT_TRUE(finishes(artist, 2min)) << artist.describe();
+}
+
+class MovedStore : public StoredFarm {
+ protected:
+  void copy() {
+    for (const auto& [key, bytes] : bucket_.objects()) moved_.put(key, bytes);
+  }
+  // The workers live through it.
+  void move_to(const std::string& location) {
+    farm_.store_location = location;
+    for (Machine* machine : farm_.remaining(Machine::Role::kCoordinator)) restart(*machine);
+  }
+
+  Bucket& moved_ = farm_.moved_bucket;
+};
+
+TEST_F(MovedStore, PacksThatWentToTheFormerOneDoNotCount) {
+  copy();
+  const size_t before = keys_in("images").size();
+  const Artist& artist = order();
+  while (keys_in("images").size() == before) timeline_.step();
+  move_to("moved");
+  ASSERT_TRUE(finishes(artist, 60s));
+  EXPECT_TRUE(has_image(moved_, orders_.back()));
+}
+
+TEST_F(MovedStore, AnEmptyOneIsGivenEverything) {
+  move_to("moved");
+  run_for(20s);
+  EXPECT_TRUE(has_all(moved_, scene_.blobs));
+  EXPECT_TRUE(has_image(moved_, orders_[0]));
+  restart_coordinators([&] { moved_.is_down = true; });
+  EXPECT_TRUE(ask_about_the_farm().scenes(0).stored());
+  EXPECT_TRUE(is_listed_as_stored());
+}
+
+TEST_F(MovedStore, OneThatCannotBeListedIsNotSaidToHaveAnything) {
+  moved_.is_down = true;
+  for (int term = 0; term < 2; ++term) {
+    move_to("moved");
+    run_for(15s);
+    EXPECT_FALSE(ask_about_the_farm().scenes(0).stored());
+    EXPECT_FALSE(is_listed_as_stored());
+    EXPECT_FALSE(info(orders_[0].job).stored());
+    EXPECT_FALSE(push_again().scene().held());
+  }
+  for (const size_t leaver : {0, 1}) change(worker(leaver), pb::WorkerChange::DRAIN);
+  run_for(1min);
+  for (int gone = 0; gone < 2; ++gone) farm_.lose(worker(0));
+  moved_.is_down = false;
+  run_for(2min);
+  EXPECT_TRUE(has_all(moved_, scene_.blobs));
+  EXPECT_TRUE(has_image(moved_, orders_[0]));
+}
+
+TEST_F(MovedStore, AFormerOneThatLacksItsMarkerIsNotTakenForEmpty) {
+  move_to("moved");
+  run_for(20s);
+  for (const std::string& key : keys_in("")) bucket_.remove(key);
+  move_to("bucket");
+  run_for(20s);
+  EXPECT_THAT(ask_about_the_farm().store().trouble(), ::testing::HasSubstr("not mounted"));
+  EXPECT_TRUE(bucket_.objects().empty());
+}
+
+}  // namespace
+}  // namespace ferry::simulator
