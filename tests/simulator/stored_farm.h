@@ -51,14 +51,11 @@ class StoredFarm : public CalmFarm {
     *request.mutable_push()->mutable_index() =
         blob_ref(scene_.index->id(), scene_.index->blob().size());
     request.mutable_push()->set_name(scene_.name);
-    pb::ApiResponse answer;
-    run_until(
-        [&] {
-          answer = call(request);
-          return answer.scene().held() || !answer.wanted().empty();
-        },
-        40s);
-    return answer;
+    for (const Time end = timeline_.now() + 40s;; run_for(50ms)) {
+      pb::ApiResponse answer = call(request);
+      if (answer.scene().held() || !answer.wanted().empty() || timeline_.now() >= end)
+        return answer;
+    }
   }
   pb::JobInfo info(uint32_t job) {
     pb::ApiRequest request;

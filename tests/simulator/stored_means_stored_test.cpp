@@ -14,13 +14,15 @@ TEST_F(StoredMeansStored, APushStoresAgainWhatTheStoreHasLostUnnoticed) {
 }
 
 TEST_F(StoredMeansStored, APushAsksForEveryLostBlobThatNoWorkerHas) {
-  scale_to(2);
+  scale_to(0);
   int lost = 0;
   for (const std::string& key : keys_in("blobs")) {
-    if (StoreKeys::subject_of(key) == scene_.index->id() || lost == 5) continue;
+    const BlobId id = StoreKeys::subject_of(key).value();
+    if (id == scene_.index->id() || !scene_.blobs.all().contains(id) || id.low % 2 == 0) continue;
     bucket_.remove(key);
     ++lost;
   }
+  scale_to(2);
   EXPECT_FALSE(push_again().scene().held());
   run_for(1s);
   EXPECT_EQ(push_again().wanted_size(), lost);

@@ -30,7 +30,7 @@ void StoreNeeds::add(const HeldScene& scene, JobBoard& board) {
   if (!scene.is_readable() ||
       (record.removed() && std::ranges::none_of(scene.pins(), is_unfinished)))
     need.worth = Worth::kSpare;
-  if (!record.was_held()) need.worth = Worth::kUnconfirmed;
+  if (!record.was_held()) need.worth = Worth::kOptional;
   if (scene.is_readable()) need.unread_index = record.index();
 }
 
@@ -38,7 +38,10 @@ void StoreNeeds::add(const HeldScene& scene, JobBoard& board) {
 void StoreNeeds::add(const Job& job, JobBoard& board) {
   const pb::JobRecord& record = job.record();
   std::vector<BlobId> ids = job_blobs(record);
-  if (record.transient() || board.shots().is_recorded(ids.front())) ids.erase(ids.begin());
+  if (record.transient() || board.shots().is_recorded(ids.front())) {
+    needs_.push_back({.blobs = shared({ids.front()}), .worth = Worth::kOptional});
+    ids.erase(ids.begin());
+  }
   Need& need = needs_.emplace_back(Need{.scene = job.scene().record().name(),
                                         .job = record.number(),
                                         .blobs = shared(std::move(ids)),
@@ -85,7 +88,7 @@ bool StoreNeeds::advance() {
 }
 
 bool StoreNeeds::lacks(const Need& need, const BlobId& id) const {
-  if (context_.store.has(id) || need.worth == Worth::kUnconfirmed) return false;
+  if (context_.store.has(id) || need.worth == Worth::kOptional) return false;
   if (directory_.holders(id).empty())
     return need.worth == Worth::kVital || !directory_.is_complete();
   context_.store.want(id);

@@ -26,8 +26,8 @@ class StoreNeeds {
   // Blobs of every worth are pinned, even if the store lacks them.
   enum class Worth {
     kVital,
-    kSpare,  // It serves only to trace a job again, so one that is lost for good stops nothing.
-    kUnconfirmed,  // It is of a push that has not ended.
+    kSpare,     // It serves only to trace a job again, so one that is lost for good stops nothing.
+    kOptional,  // Its push has not ended, or it is a shot that etcd or its client has.
   };
   // A scene's or a job's.
   struct Need {

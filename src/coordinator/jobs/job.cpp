@@ -98,8 +98,8 @@ void Job::open() {
       audited_at_ = 0;
       if (!tracing_) next_mending_ = {};
     };
-    image_ = std::make_unique<StoredImage>(context_, id_, film_->recorded().size(),
-                                           context_.farm.vouches_for(record_), note_change);
+    image_ = std::make_unique<StoredImage>(context_, id_, film_->recorded().size(), is_stored(),
+                                           note_change);
     film_->set_stored_image(image_.get());
   }
   membership_revision_ = 0;

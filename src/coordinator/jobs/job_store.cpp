@@ -25,8 +25,8 @@ bool Job::store_may_have_more() const {
 
 // A store that has been moved probably has the image, so none of it is put or traced again yet.
 bool Job::awaits_its_listing() const {
-  return image_ && record_.ending() == pb::JobRecord::DONE && !image_->is_listed() && !image_->is_whole() &&
-         !context_.store.is_failing;
+  return image_ && record_.ending() == pb::JobRecord::DONE && !image_->is_listed() &&
+         !image_->is_whole() && !context_.store.is_failing;
 }
 
 void Job::doubt_pack(const std::string& key) {
