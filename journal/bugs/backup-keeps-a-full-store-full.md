@@ -8,6 +8,6 @@
 
 **Cause.** A backup that is under way stops both, and had no way to fail.
 
-**Fix.** After five failed puts the leader removes what it has put, and the command exits 75 with the store's error. If the store cannot delete either, nothing is gained by stopping, so it tries on.
+**Fix.** After five failed puts the leader removes what it has put, and the command exits 75 with the store's error. A store that cannot delete either is [another bug](late-deletion-takes-a-backup.md).
 
 **Test.** `FailedBackups` in `tests/system/faults/test_backup.py`.

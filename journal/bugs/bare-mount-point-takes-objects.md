@@ -8,7 +8,7 @@
 
 **Cause.** `StoreLink` trusted its last sight of the marker for 10 s. The test of unmounting restarted the coordinators first, which outlasted that.
 
-**Fix.** `MountedStore` reads the marker just before and just after each call to a folder, except for a read that finds its object. A folder that is unmounted and mounted again within one call would still pass.
+**Fix.** `MountedStore` reads the marker just before and just after each call to a folder, except for a read that finds its object. A folder that is unmounted and mounted again within one call is [another bug](share-flaps-within-a-call.md).
 
 **Test.** `test_store.Unmounted`, which was seen to fail without the fix.
 

@@ -74,7 +74,7 @@ void add_backup_commands(CLI::App& program) {
                             ->excludes(list);
   options->farm.add_to(backup);
   backup.footer(
-      "It prints the backup's name. Until that is removed, the store keeps all that it has now.");
+      "It prints the backup's name. Until that is removed, the store keeps all that it needs.");
   backup.callback([options, remove] { back_up(*options, remove->count() > 0); });
 
   CLI::App& restore = *program.add_subcommand("restore", "Make a new farm go on from a backup");

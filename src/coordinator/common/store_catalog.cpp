@@ -43,7 +43,9 @@ std::optional<StoredBlob> StoreCatalog::add(const StoredBlob& blob, Look look) {
   std::optional<StoredBlob> other = find(blob.id);
   if (other && other->generation > blob.generation) return blob;
   if (other == blob) {
-    entries_.at(blob.id).seen = max(entries_.at(blob.id).seen, look);
+    Look& seen = entries_.at(blob.id).seen;
+    if (seen < listing_ && look >= listing_) --unseen_;
+    seen = max(seen, look);
     return std::nullopt;
   }
   erase(blob.id);
@@ -52,6 +54,7 @@ std::optional<StoredBlob> StoreCatalog::add(const StoredBlob& blob, Look look) {
                        .seen = look,
                        .is_doubted = !doubts_.empty() && doubts_.contains(keys_.of(blob))};
   ++blobs_;
+  if (look < listing_) ++unseen_;
   blob_bytes_ += blob.bytes;
   last_headway_ = runtime_.now();
   return other;
@@ -65,6 +68,7 @@ void StoreCatalog::set_image(JobId job, uint32_t tiles, Look look) {
 void StoreCatalog::erase(const BlobId& id) {
   if (const std::optional<StoredBlob> blob = find(id)) {
     --blobs_;
+    if (entries_.at(id).seen < listing_) --unseen_;
     blob_bytes_ -= blob->bytes;
   }
   entries_.erase(id);
@@ -76,9 +80,14 @@ bool StoreCatalog::erase_if_unlisted(const BlobId& id) {
   return true;
 }
 
+StoreCatalog::Look StoreCatalog::begin_listing() {
+  unseen_ = blobs_;
+  return listing_ = begin_look();
+}
+
 void StoreCatalog::end_listing_of_blobs(Look look) {
   blobs_listed_ = look;
-  ++losses_;
+  if (unseen_ > 0) ++losses_;
 }
 
 void StoreCatalog::doubt(const std::string& key) {

@@ -71,6 +71,7 @@ class StoreCatalog {
   void erase(const BlobId& id);
   // Erases an entry that a whole listing has not shown, and returns true if it did.
   bool erase_if_unlisted(const BlobId& id);
+  Look begin_listing();
   void end_listing_of_blobs(Look look);
   void end_listing_of_images(Look look) { images_listed_ = look; }
 
@@ -108,6 +109,8 @@ class StoreCatalog {
   uint64_t losses_ = 0;
   std::map<std::string, Doubt> doubts_;
   Look looks_ = 0;
+  Look listing_ = 0;      // The last to have begun.
+  uint64_t unseen_ = 0;  // How many of the blobs have not been seen since.
   Look blobs_listed_ = 0;
   Look images_listed_ = 0;
   Instant last_want_;

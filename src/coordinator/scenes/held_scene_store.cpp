@@ -30,7 +30,7 @@ bool HeldScene::is_stored() const {
 bool HeldScene::is_saved() const {
   if (!context_.store.exists()) return is_held() && is_fully_copied();
   if (!context_.store.is_listed())
-    return is_held() && is_stored() && !context_.store.trouble.empty();
+    return is_held() && is_stored() && context_.store.is_failing;
   return is_held() && store_check_.has_passed(context_.store);
 }
 

@@ -8,7 +8,7 @@ void StoreLister::review() {
   if (is_busy() || (store.is_listed() && context_.runtime.now() - store.last_page < rest)) return;
   pause_ = store.wants_a_listing ? std::min(2 * pause_, kListingPeriod) : kRepairDelay;
   store.wants_a_listing = false;
-  look_ = store.begin_look();
+  look_ = store.begin_listing();
   for (const char digit : std::string_view("0123456789abcdef")) {
     ++ranges_left_;
     list_blobs(store.keys().blobs() + digit, "", std::nullopt);

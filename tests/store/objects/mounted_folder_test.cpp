@@ -69,5 +69,20 @@ TEST_F(MountedFolder, NoCallCountsThatMetTheBareMountPoint) {
     EXPECT_THAT(answer.error, ::testing::HasSubstr("not mounted"));
 }
 
+TEST_F(MountedFolder, AListingThatIsMissingIsAFailure) {
+  struct Unlistable final : BlockingObjects {
+    Answer put(const std::string&, ByteView, CallProgress&) override { return {}; }
+    Answer get(const std::string&, std::optional<Range>, CallProgress&) override { return {}; }
+    Answer list(const std::string&, const std::string&, CallProgress&) override { return {Status::kMissing, "404"}; }
+    Answer remove(const std::string&, CallProgress&) override { return {}; }
+  };
+  auto link = std::make_unique<StoreLink>(runtime, [&](const std::string&) {
+    return std::make_unique<ThreadedStore>(runtime, std::make_unique<Unlistable>());
+  });
+  link->open("s3://bucket");
+  store = std::move(link);
+  EXPECT_EQ(list("backups/").status, Status::kRefused);
+}
+
 }  // namespace
 }  // namespace ferry::testing
