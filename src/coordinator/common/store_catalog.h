@@ -109,7 +109,7 @@ class StoreCatalog {
   uint64_t losses_ = 0;
   std::map<std::string, Doubt> doubts_;
   Look looks_ = 0;
-  Look listing_ = 0;      // The last to have begun.
+  Look listing_ = 0;     // The last to have begun.
   uint64_t unseen_ = 0;  // How many of the blobs have not been seen since.
   Look blobs_listed_ = 0;
   Look images_listed_ = 0;

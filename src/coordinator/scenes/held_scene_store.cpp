@@ -29,8 +29,7 @@ bool HeldScene::is_stored() const {
 // While a new leader cannot list the store, an earlier one's word on the same store stands.
 bool HeldScene::is_saved() const {
   if (!context_.store.exists()) return is_held() && is_fully_copied();
-  if (!context_.store.is_listed())
-    return is_held() && is_stored() && context_.store.is_failing;
+  if (!context_.store.is_listed()) return is_held() && is_stored() && context_.store.is_failing;
   return is_held() && store_check_.has_passed(context_.store);
 }
 

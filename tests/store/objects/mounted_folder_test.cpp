@@ -73,7 +73,9 @@ TEST_F(MountedFolder, AListingThatIsMissingIsAFailure) {
   struct Unlistable final : BlockingObjects {
     Answer put(const std::string&, ByteView, CallProgress&) override { return {}; }
     Answer get(const std::string&, std::optional<Range>, CallProgress&) override { return {}; }
-    Answer list(const std::string&, const std::string&, CallProgress&) override { return {Status::kMissing, "404"}; }
+    Answer list(const std::string&, const std::string&, CallProgress&) override {
+      return {Status::kMissing, "404"};
+    }
     Answer remove(const std::string&, CallProgress&) override { return {}; }
   };
   auto link = std::make_unique<StoreLink>(runtime, [&](const std::string&) {
