@@ -143,7 +143,7 @@ void StoreNeeds::make_pin(const std::function<void(Bytes)>& done) const {
       // The versions of a scene share most of their blobs.
       if (ids.size() < 2 * distinct && &need != &needs.back()) continue;
       std::ranges::sort(ids);
-      ids.erase(std::ranges::unique(ids).begin(), ids.end());
+      ids.erase(std::unique(ids.begin(), ids.end()), ids.end());
       distinct = ids.size();
     }
     const ByteView bytes = bytes_of(std::span<const BlobId>(ids));
