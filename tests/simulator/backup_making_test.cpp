@@ -138,6 +138,16 @@ TEST_F(BackupMaking, OneWhoseClientHasGivenUpIsNotMadeLater) {
   EXPECT_THAT(keys_in("pins"), ::testing::ElementsAre(HasSubstr("later")));
 }
 
+TEST_F(BackupMaking, NothingIsCollectedWhileOneHasLostItsPin) {
+  ASSERT_EQ(make("nightly"), "");
+  bucket_.remove(keys_in("pins").at(0));
+  empty_the_farm();
+  EXPECT_TRUE(has_all(bucket_, scene_.blobs));
+  remove("nightly");
+  run_for(3min);
+  EXPECT_THAT(keys_in("blobs"), IsEmpty());
+}
+
 TEST_F(BackupMaking, TheNextLeaderFinishesOne) {
   ask_until_the_pin_is_put("nightly");
   restart_coordinators([] {});

@@ -106,6 +106,23 @@ class MovedStore : public StoredFarm {
     for (Machine* machine : farm_.remaining(Machine::Role::kCoordinator)) restart(*machine);
   }
 
+  // The store is gone for good. Each worker leaves in turn, and then the farm gets an empty store.
+  void expect_to_outlast(const std::function<void(Machine&)>& retire) {
+    run_for(15s);
+    for (const std::string& key : keys_in("")) bucket_.remove(key);
+    const std::vector<Machine*> old = farm_.remaining(Machine::Role::kWorker);
+    for (size_t i = 0; i < old.size(); ++i) farm_.start(farm_.add(Machine::Role::kWorker));
+    run_for(30s);
+    for (Machine* machine : old) retire(*machine);
+    for (uint32_t tile = 0; tile < film_tiles(orders_[0].shot.window()).count(); ++tile)
+      ASSERT_TRUE(
+          farm_.survives(Ledger::tile_state(orders_[0].job, tile, orders_[0].shot.samples)));
+    move_to("moved");
+    run_for(1min);
+    EXPECT_TRUE(has_all(moved_, scene_.blobs));
+    EXPECT_TRUE(has_image(moved_, orders_[0]));
+  }
+
   Bucket& moved_ = farm_.moved_bucket;
 };
 
@@ -146,6 +163,25 @@ TEST_F(MovedStore, OneThatCannotBeListedIsNotSaidToHaveAnything) {
   run_for(2min);
   EXPECT_TRUE(has_all(moved_, scene_.blobs));
   EXPECT_TRUE(has_image(moved_, orders_[0]));
+}
+
+TEST_F(MovedStore, DrainsDoNotRelyOnAStoreThatIsGone) {
+  expect_to_outlast([&](Machine& machine) {
+    change(machine, pb::WorkerChange::DRAIN);
+    const auto is_drained = [&] {
+      const pb::FarmInfo farm = ask_about_the_farm();
+      return std::ranges::find(farm.workers(), machine.name, &pb::WorkerInfo::name)->drained();
+    };
+    ASSERT_TRUE(run_until(is_drained, 1min));
+    farm_.lose(machine);
+  });
+}
+
+TEST_F(MovedStore, RepairsDoNotRelyOnAStoreThatIsGone) {
+  expect_to_outlast([&](Machine& machine) {
+    farm_.lose(machine);
+    run_for(1min);
+  });
 }
 
 TEST_F(MovedStore, AFormerOneThatLacksItsMarkerIsNotTakenForEmpty) {

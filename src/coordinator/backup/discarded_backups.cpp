@@ -19,9 +19,8 @@ DiscardedBackups::DiscardedBackups(LeaderContext& context, const Election::Entri
 }
 
 bool DiscardedBackups::own(const std::string& key) const {
-  return std::ranges::any_of(backups_, [&](const StoreKeys::Backup& backup) {
-    return key.find(backup.name) != std::string::npos && backup.owns(key);
-  });
+  return std::ranges::any_of(backups_,
+                             [&](const StoreKeys::Backup& backup) { return backup.owns(key); });
 }
 
 void DiscardedBackups::add(const StoreKeys::Backup& backup, Election::Writes& writes) {

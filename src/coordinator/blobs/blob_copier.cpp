@@ -126,7 +126,7 @@ void BlobCopier::review(bool strays_are_needed) {
         now - membership_[worker].down_since >= kRepairDelay)
       outcasts_.push_back(worker);
   }
-  if (counts_.empty() && outcasts_.empty()) return;
+  if (counts_.empty() && outcasts_.empty() && !context_.store.is_out_of_reach) return;
   next_round_ = Instant::max();
   const auto round = std::make_shared<Round>(Round{strays_are_needed, counts_});
   const auto scan = [this, round, revision = membership_.revision()](bool all_answered) {
@@ -150,11 +150,14 @@ void BlobCopier::visit(Round& round, const BlobId& id,
                        std::span<const BlobTable::Copy> copies) const {
   // Most of a leaver's blobs are in regions, which the plans move.
   const bool is_overdue = context_.runtime.now() - last_without_blobs_ >= kLeastSilence;
-  bool wants_a_copy = false;
+  // No plan repairs the copies of a texture that the store has.
+  bool wants_a_copy = context_.store.is_out_of_reach && context_.store.has(id) &&
+                      directory_.count_copies(id) < membership_.wanted_copies() &&
+                      !directory_.holders(id).empty() && context_.holds.is_needed(id);
   for (const BlobTable::Copy& copy : copies) {
     if (round.counts.contains(copy.worker)) {
       if (directory_.count_copies(id) >= membership_.copies_to_leave(copy.worker) ||
-          context_.store.has(id))
+          context_.store.keeps_safe(id))
         continue;
       if (!context_.holds.is_needed(id) &&
           !(round.strays_are_needed && context_.holds.is_kept_as_a_stray(id)))
@@ -162,8 +165,8 @@ void BlobCopier::visit(Round& round, const BlobId& id,
       ++round.relying[copy.worker];
       wants_a_copy |= is_overdue;
     } else if (!membership_.is_up(copy.worker) && std::ranges::count(outcasts_, copy.worker) > 0) {
-      wants_a_copy |=
-          directory_.holders(id).empty() && context_.holds.is_needed(id) && !context_.store.has(id);
+      wants_a_copy |= directory_.holders(id).empty() && context_.holds.is_needed(id) &&
+                      !context_.store.keeps_safe(id);
     }
   }
   if (wants_a_copy) round.wanting.push_back(id);

@@ -178,7 +178,7 @@ bool ShotStore::review_loss(const BlobId& id, const Blob& blob) {
   if (std::ranges::any_of(awaited, is_down) || context_.may_lack_records || may_be_stored)
     loss.last_hope = now;
   // However long a store is out of reach, it has lost nothing by that.
-  if (may_be_stored && (!context_.store.is_listed() || context_.store.link().cannot_read()))
+  if (may_be_stored && (!context_.store.is_listed() || context_.store.is_out_of_reach))
     loss.since = now;
   loss.is_final = (awaited.empty() && now - loss.last_hope >= kTimeToTurnUp) ||
                   now - loss.since >= membership_.longest_wait();

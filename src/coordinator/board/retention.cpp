@@ -85,7 +85,7 @@ uint64_t Retention::most_kept_tiles(const Workers& workers) const {
 
 // The older half go if room is lacking, and any that fill over half of the workers' records.
 std::vector<uint32_t> Retention::images_in_the_way() {
-  if (!context_.store.exists()) return {};
+  if (!context_.store.exists() || context_.store.is_out_of_reach) return {};
   std::vector<const Job*> cached;
   uint64_t tiles = 0;
   for (const auto& [number, job] : jobs_) {

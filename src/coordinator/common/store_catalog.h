@@ -44,7 +44,9 @@ class StoreCatalog {
   bool are_images_listed() const { return images_listed_ > 0; }
   // Whether it has a copy that is in no doubt, and that the last listing did not lack.
   bool has(const BlobId& id) const;
-  // Whether it has one, and has not seen it since that look began.
+  // Whether the workers may do without their copies.
+  bool keeps_safe(const BlobId& id) const { return !is_out_of_reach && has(id); }
+  // Whether it has a copy, and has not seen it since that look began.
   bool is_unseen_since(const BlobId& id, Look look) const {
     return has(id) && entries_.at(id).seen < look;
   }
@@ -90,6 +92,8 @@ class StoreCatalog {
   bool is_failing = false;  // Whether that is so for the leader, or for most workers.
   std::string claim;        // The key of the farm's own, if it has been restored.
   std::set<BlobId> wanted;
+  // Whether the leader cannot see what it has. It may be gone for good, so it is no safe copy.
+  bool is_out_of_reach = false;
   std::map<BlobId, uint64_t> arriving;  // The generations that workers have been told to put.
   bool wants_a_listing = false;
   Instant last_page;           // When a listing last got on.

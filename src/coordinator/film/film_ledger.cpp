@@ -149,7 +149,7 @@ bool FilmLedger::mend(bool wait_for_the_absent, uint64_t state_bytes) {
   bool changed = false;
   for (uint32_t place = 0; place < tiles_.size(); ++place) {
     Tile& tile = tiles_[patches_.order()[place]];
-    if (is_stored(patches_.order()[place])) continue;
+    if (is_left_to_the_store(patches_.order()[place])) continue;
     const auto is_fit = [&](WorkerNumber worker) {
       return membership_.standing(worker) == Standing::kWorking && !shunned_.contains(worker);
     };
@@ -250,7 +250,7 @@ std::set<WorkerNumber> FilmLedger::laggards(bool blames_sources) const {
 FilmLedger::Copy FilmLedger::source_for(WorkerNumber worker, uint32_t tile) const {
   const Copy best = best_copy(tiles_[tile], [&](WorkerNumber other) { return other != worker; });
   // A state with no source is never fetched, and not traced either.
-  if (is_stored(tile)) return {kNoWorker, samples_};
+  if (is_left_to_the_store(tile)) return {kNoWorker, samples_};
   if (!shunned_.contains(best.worker)) return best;
   const Copy sound = best_copy(tiles_[tile], [&](WorkerNumber other) {
     return other != worker && (other == tiles_[tile].keepers[0] || !shunned_.contains(other));
@@ -325,7 +325,7 @@ size_t FilmLedger::count_relying_on(WorkerNumber worker, bool may_have_any) cons
   if (worker < reports_.size()) tiles.insert(reports_[worker].begin(), reports_[worker].end());
   if (may_have_any) tiles.insert(patches_.order().begin(), patches_.order().end());
   return std::ranges::count_if(tiles, [&](uint32_t tile) {
-    if (is_stored(tile)) return false;
+    if (is_left_to_the_store(tile)) return false;
     const auto is_own = [&](WorkerNumber other) { return other == worker; };
     if (best_copy(tiles_[tile], is_own).samples > recorded_[tile] &&
         !membership_[worker].has_notice)
@@ -372,7 +372,8 @@ bool FilmLedger::is_at_rest(uint32_t index) const {
   };
   const auto is_recorded = [&](const Copy& copy) { return copy.samples == recorded_[index]; };
   const bool is_safe =
-      stored_ != nullptr ? is_stored(index) : std::ranges::all_of(tile.keepers, is_served);
+      is_left_to_the_store(index) ||
+      ((stored_ == nullptr || is_stored(index)) && std::ranges::all_of(tile.keepers, is_served));
   return is_safe && std::ranges::all_of(tile.copies, is_recorded);
 }
 

@@ -22,6 +22,11 @@ class FilmLedger {
   // The store is then a holder too. A tile that it has needs no keeper.
   void set_stored_image(const StoredImage* image) { stored_ = image; }
   bool is_stored(uint32_t tile) const { return stored_ != nullptr && stored_->has(tile); }
+  // While the store is out of reach, the workers keep up whatever copies they have.
+  bool is_left_to_the_store(uint32_t tile) const {
+    return is_stored(tile) &&
+           (!stored_->is_out_of_reach() || recorded_[tile] < samples_ || holders(tile).empty());
+  }
   // Returns an empty address unless the tile's pack is known.
   Address address_in_store(uint32_t tile) const {
     return is_stored(tile) ? stored_->address_of(tile) : Address();

@@ -130,7 +130,8 @@ bool Job::is_due_for_audit() const {
 void Job::audit() {
   findings_ =
       reports_.audit(decode_counts(counts_, record_.tiles(), record_.least_samples()), membership_);
-  if (is_stored()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
+  if (is_stored()) findings_.has_lost_tiles = false;
+  if (is_safe_in_the_store()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
   audited_at_ = membership_.copies_revision();
 }
 
@@ -156,7 +157,7 @@ bool Job::may_have_more(WorkerNumber worker) const {
 
 size_t Job::count_relying_on(WorkerNumber worker) const {
   if (is_open()) return film_->count_relying_on(worker, may_have_more(worker));
-  if (is_stored()) return 0;
+  if (is_safe_in_the_store()) return 0;
   const bool is_short = membership_.copies_to_leave(worker) < membership_.wanted_copies()
                             ? findings_.has_leaving_tiles
                             : findings_.needs_repair;

@@ -76,6 +76,7 @@ class Job {
   // Whether the store is to have its finished image, and whether it has.
   bool is_for_the_store() const;
   bool is_stored() const;
+  bool is_safe_in_the_store() const { return is_stored() && !context_.store.is_out_of_reach; }
   void doubt_pack(const std::string& key);
   // Whether all its samples are recorded, and it will be done once the store has them.
   bool awaits_the_store() const;

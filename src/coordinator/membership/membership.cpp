@@ -241,6 +241,9 @@ void Membership::review() {
   review_absences();
   if (has_changed) list_by_standing();
 
+  if (store_is_out_of_reach_ != context_.store.is_out_of_reach) ++copies_revision_;
+  store_is_out_of_reach_ = context_.store.is_out_of_reach;
+
   // A lone worker may only be the first to come back after a power loss or a partition.
   if (writable_.size() != 1) last_not_alone_ = last_review_;
   const Duration patience = has_a_store() ? kLeastSilence : kMostSilence;

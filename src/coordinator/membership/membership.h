@@ -196,6 +196,7 @@ class Membership {
   bool live_workers_changed_ = false;
   uint64_t revision_ = 1;
   uint64_t copies_revision_ = 1;
+  bool store_is_out_of_reach_ = false;  // That decides whether its copies count.
   size_t briefly_down_ = 0;
   size_t worth_awaiting_ = 0;
   uint32_t unreported_below_ = ~0U;

@@ -113,7 +113,8 @@ uint64_t HeldScene::replica_bytes(WorkerNumber worker) const {
 // A copy that the worker has been told to fetch may arrive at any moment, so it counts as its own.
 size_t HeldScene::count_relying_on(WorkerNumber worker) const {
   const bool is_up = membership_.is_up(worker);
-  if (!is_repaired() || can_do_without_workers() || is_shelved() || (is_stored() && !is_up))
+  if (!is_repaired() || can_do_without_workers() || is_shelved() ||
+      (is_safe_in_the_store() && !is_up))
     return 0;
   const uint32_t copies = membership_.copies_to_leave(worker);
   std::vector<uint32_t> regions;

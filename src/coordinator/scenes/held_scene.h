@@ -118,7 +118,8 @@ class HeldScene {
   // Call it at each review of a job that is to be traced.
   void demand();
   bool is_in_demand() const { return is_in_demand_; }
-  bool can_do_without_workers() const { return is_stored() && !is_in_demand_; }
+  bool is_safe_in_the_store() const { return is_stored() && !context_.store.is_out_of_reach; }
+  bool can_do_without_workers() const { return is_safe_in_the_store() && !is_in_demand_; }
   // How long it is since workers that are up had all of it, or may have had.
   Duration time_since_whole() const;
   // From now on, holders are to fetch only the pages that they need of the textures that the store

@@ -89,6 +89,7 @@ void StoreKeeper::review_trouble() {
   if (!trouble.empty() && context_.store.trouble.empty())
     context_.runtime.warn("the store is in trouble: {}", trouble);
   context_.store.trouble = std::move(trouble);
+  context_.store.is_out_of_reach = context_.store.link().cannot_list();
 }
 
 }  // namespace ferry

@@ -11,6 +11,27 @@ void StorePins::list(const std::string& after, std::set<std::string> keys, const
     if (!page.ok()) return done(false);
     for (const ObjectStore::Entry& entry : page.entries) keys.insert(entry.key);
     if (page.has_more) return list(keys.empty() ? after : *keys.rbegin(), keys, done);
+    check_backups("", keys, done);
+  };
+  context_.store.link().list(context_.store.keys().pins(), after, lifetime_.guard(take));
+}
+
+void StorePins::check_backups(const std::string& after, const std::set<std::string>& keys,
+                              const Done& done) {
+  const auto take = [this, after, keys = keys, done](const ObjectStore::Answer& page) mutable {
+    if (!page.ok()) return done(false);
+    for (const ObjectStore::Entry& entry : page.entries) {
+      const std::optional<StoreKeys::Backup> backup = StoreKeys::backup_at(entry.key);
+      if (!backup || backup->farm != context_.farm.id() ||
+          std::ranges::any_of(keys, std::bind_front(&StoreKeys::Backup::owns, *backup)))
+        continue;
+      context_.runtime.warn(
+          "nothing is deleted from the store until backup {} is removed, since its pin is lost",
+          backup->name);
+      return done(false);
+    }
+    if (page.has_more)
+      return check_backups(page.entries.empty() ? after : page.entries.back().key, keys, done);
     if (!std::ranges::includes(keys, keys_)) {
       keys_.clear();
       ids_ = std::make_shared<std::vector<BlobId>>();
@@ -18,7 +39,7 @@ void StorePins::list(const std::string& after, std::set<std::string> keys, const
     std::erase_if(keys, [&](const std::string& key) { return keys_.contains(key); });
     fetch(std::move(keys), done);
   };
-  context_.store.link().list(context_.store.keys().pins(), after, lifetime_.guard(take));
+  context_.store.link().list(std::string(StoreKeys::kBackups), after, lifetime_.guard(take));
 }
 
 void StorePins::fetch(std::set<std::string> keys, const Done& done) {

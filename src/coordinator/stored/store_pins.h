@@ -10,7 +10,7 @@ class StorePins {
  public:
   explicit StorePins(LeaderContext& context) : context_(context) {}
 
-  // `done` gets false if a pin is damaged, or cannot be read.
+  // `done` gets false if a pin is damaged or cannot be read, or if a backup has lost its own.
   void read(const std::function<void(bool are_known)>& done) { list("", {}, done); }
   // As of the last reading.
   bool has(const BlobId& id) const;
@@ -19,6 +19,8 @@ class StorePins {
   using Done = std::function<void(bool)>;
 
   void list(const std::string& after, std::set<std::string> keys, const Done& done);
+  // Goes on only if each of the farm's backups has one of the pins.
+  void check_backups(const std::string& after, const std::set<std::string>& keys, const Done& done);
   void fetch(std::set<std::string> keys, const Done& done);
 
   LeaderContext& context_;

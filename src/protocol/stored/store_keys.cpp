@@ -80,6 +80,7 @@ std::string StoreKeys::Backup::pin(ByteView ids) const {
 }
 
 bool StoreKeys::Backup::owns(std::string_view object) const {
+  if (object.find(name) == std::string_view::npos) return false;
   return object == key() || object.substr(0, object.rfind('.') + 1) ==
                                 StoreKeys(farm).pins_of(name + suffix_for(generation));
 }

@@ -31,6 +31,7 @@ class StoreLink final : public ObjectStore {
   std::string trouble() const;
   // Whether a read is sure to fail, or to wait for long.
   bool cannot_read() const { return lasts(probing_) || hangs(); }
+  bool cannot_list() const { return lasts(listing_) || cannot_read(); }
 
  private:
   struct Trouble {
