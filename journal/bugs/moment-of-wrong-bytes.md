@@ -1,6 +1,6 @@
 # A moment of wrong bytes was taken for a loss, and lasting damage was forgotten
 
-**Status:** fixed. **Kind:** hang, and wrong answer. **Reproductions:** `specs/nfs-cached-absence-loses-image`.
+**Status:** fixed. **Kind:** hang, and wrong answer. **Reproductions:** `specs/nfs-cached-absence-loses-image`, `test-core/brief_wrong_bytes_hide_a_stored_image`.
 
 **How it showed.** After three seconds of wrong bytes, or an absence that an NFS client had cached, an image could not be fetched for as long as anyone asked for it. One of an earlier release was said to be lost. A damaged blob was `stored` again after 90 s or an election.
 
