@@ -98,15 +98,15 @@ void Job::open() {
       audited_at_ = 0;
       if (!tracing_) next_mending_ = {};
     };
-    image_ = std::make_unique<StoredImage>(context_, id_, film_->recorded().size(),
-                                           record_.is_stored(), note_change);
+    image_ = std::make_unique<StoredImage>(context_, id_, film_->recorded().size(), is_stored(),
+                                           note_change);
     film_->set_stored_image(image_.get());
   }
   membership_revision_ = 0;
 }
 
 bool Job::can_close() const {
-  return has_ended() && !tracing_ && !intended_counts_ &&
+  return has_ended() && !tracing_ && !intended_counts_ && !awaits_its_listing() &&
          intended_.is_stored() == record_.is_stored();
 }
 
@@ -131,7 +131,8 @@ bool Job::is_due_for_audit() const {
 void Job::audit() {
   findings_ =
       reports_.audit(decode_counts(counts_, record_.tiles(), record_.least_samples()), membership_);
-  if (is_stored()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
+  if (is_stored()) findings_.has_lost_tiles = false;
+  if (is_safe_in_the_store()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
   audited_at_ = membership_.copies_revision();
   audited_all_reports_ = has_all_reports();
   if (!findings_.needs_repair && (audited_all_reports_ || !findings_.has_lost_tiles))
@@ -149,6 +150,7 @@ std::optional<Job::Errand> Job::errand() const {
 }
 
 bool Job::has_lost_tiles() const {
+  if (store_may_have_more()) return false;
   if (is_open()) return !film_->lost_tiles().empty();
   return findings_.has_lost_tiles && audited_all_reports_ &&
          audited_at_ == membership_.copies_revision();
@@ -164,7 +166,7 @@ bool Job::may_have_more(WorkerNumber worker) const {
 
 size_t Job::count_relying_on(WorkerNumber worker) const {
   if (is_open()) return film_->count_relying_on(worker, may_have_more(worker));
-  if (is_stored()) return 0;
+  if (is_safe_in_the_store()) return 0;
   const bool is_short = membership_.copies_to_leave(worker) < membership_.wanted_copies()
                             ? findings_.has_leaving_tiles
                             : findings_.needs_repair;
@@ -191,7 +193,7 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (!is_open()) return;
   if (!has_ended()) film_->adopt_keepers(worker, report);
   for (const std::string& pack : report.packs()) {
-    if (image_) image_->add(pack);
+    if (image_ && report.store() == context_.farm.store()) image_->add(pack);
   }
   stalls_.hear(worker, report);
   stuck_.erase(worker);
@@ -209,6 +211,7 @@ bool Job::review(const Job* refined) {
   // Until the workers have said what they have, the tiles of a finished image would seem lost.
   const bool lacks_reports = has_ended() && !tracing_ && !has_all_reports();
   if (lacks_reports && !may_copy_tiles()) return false;
+  if (awaits_its_listing()) return false;
   const Instant now = context_.runtime.now();
   incidents_.review(tracing_ && !is_ending(), intended_);
   if (!tracing_ || film_->is_started()) std::string().swap(shot_text_);
@@ -309,7 +312,7 @@ void Job::record_counts() {
   if (!previewed && !done && !is_time_to_record()) return;
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
-  intended_.set_is_stored(done && is_stored());
+  context_.farm.set_vouched_for(intended_, done && is_stored());
   if (done && !is_ending() && (!image_ || is_stored())) intend_ending(pb::JobRecord::DONE);
   intended_.set_counted_at(context_.runtime.unix_seconds());
   intended_.set_least_samples(least);

@@ -78,8 +78,10 @@ class Job {
   // may have. Such a job expires as soon as it may, or that drain might never end.
   bool holds_up_a_drain() const;
 
-  // Whether the store has its finished image.
+  // Whether the store is to have its finished image, and whether it has.
+  bool is_for_the_store() const;
   bool is_stored() const;
+  bool is_safe_in_the_store() const { return is_stored() && !context_.store.is_out_of_reach; }
   void doubt_pack(const std::string& key);
   // Whether all its samples are recorded, and it will be done once the store has them.
   bool awaits_the_store() const;
@@ -171,7 +173,8 @@ class Job {
   bool may_repair() const { return !membership_.holds_up_repair_of(record_.number(), sound_at_); }
   bool may_copy_tiles() const { return may_repair() || membership_.has_notices(); }
   bool has_lost_tiles() const;
-  bool is_for_the_store() const;
+  bool store_may_have_more() const;
+  bool awaits_its_listing() const;
   void review_stored_image();
   bool may_have_more(WorkerNumber worker) const;
   bool review_keepers();
