@@ -116,7 +116,10 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeWaitsForWorkersThatItDoesNotKnow) {
 
 TEST_F(Stalls, NoCountFallsIfEtcdForgetsOnlyCountsAndAKeeperIsLost) {
   for (size_t index = 0; index < 4; ++index) worker(index).hardware.compute_time = 500ms;
-  order();
+  // Only a frame of several passes has counts while it runs.
+  do orders_.emplace_back("ann/0", toy_scenes().front(), 12, 8, timeline_.random());
+  while (orders_.back().shot.samples < 8);
+  place(orders_.back());
   ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::RUNNING; }, 25s));
   const std::map<std::string, std::string> backup = farm_.etcd.entries();
   ASSERT_TRUE(run_until([&] { return job_.least_samples() > 0; }, 60s));
