@@ -2,7 +2,9 @@
 
 #include "coordinator/leader.h"
 #include "coordinator/released/records.h"
+#include "coordinator/released/store_bar.h"
 #include "coordinator/stored/restorer.h"
+#include "coordinator/stored/store_choice.h"
 #include "protocol/link_metrics.h"
 #include "protocol/stored/store_reader.h"
 
@@ -34,14 +36,13 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   endpoint_ = std::make_unique<Endpoint>(runtime, transport, std::move(on_wire));
 
   Election::Handlers on_vote;
-  on_vote.on_elected = [this](const Election::Entries& entries) {
+  on_vote.on_elected = [this](Election::Entries entries) {
     ++elections_won_;
     const std::unique_ptr<Gathering> gathering = std::move(gathering_);
-    if (!gathering || election_->term() != term_of_gathering_) return lead(entries);
-    Election::Entries mended = entries;
-    for (Election::Writes& writes : take_back(*gathering, mended))
+    if (!gathering || election_->term() != term_of_gathering_) return lead(std::move(entries));
+    for (Election::Writes& writes : take_back(*gathering, entries))
       election_->write(std::move(writes), [] {});
-    lead(mended);
+    lead(std::move(entries));
   };
   on_vote.on_deposed = [this] {
     leader_.reset();
@@ -50,16 +51,18 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   };
   election_ =
       std::make_unique<Election>(options_, runtime, metadata, transport, std::move(on_vote));
+  announce_store(options_, runtime, metadata);
 }
 
 Coordinator::~Coordinator() = default;
 
-void Coordinator::lead(const Election::Entries& entries) {
+void Coordinator::lead(Election::Entries entries) {
   if (entries.contains(Restorer::kKey)) {
-    restorer_ = std::make_unique<Restorer>(options_, runtime_, *election_, *store_, entries);
+    restorer_ = std::make_unique<Restorer>(runtime_, *election_, *store_, entries);
     return;
   }
   released::refuse_unreleased_records(entries);
+  released::bar_the_first_release(options_, entries, *election_);
   const auto start_over = [this](Gathering gathering) {
     gathering_ = std::make_unique<Gathering>(std::move(gathering));
     term_of_gathering_ = election_->term() + 1;

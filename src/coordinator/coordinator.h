@@ -30,7 +30,7 @@ class Coordinator {
   void handle(pb::ApiRequest request, Reply::Answer answer);
 
  private:
-  void lead(const std::map<std::string, std::string>& entries);
+  void lead(std::map<std::string, std::string> entries);
   pb::ApiResponse describe_self() const;
 
   CoordinatorOptions options_;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/stored/store_choice.h"
+
 namespace ferry {
 namespace {
 
@@ -29,7 +31,8 @@ FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
   FarmState state(farm);
   if (farm.protocol() != kProtocolVersion || std::ranges::none_of(entries, needs_the_kernel))
     state.adopt_kernel(options.kernel);
-  if (!options.store.empty()) state.set_store(options.store);
+  state.raise_next_job(JobNumbers::kFirstPlace);
+  state.set_store(choose_store(options, farm.store(), entries));
   return state;
 }
 
@@ -71,7 +74,8 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
                load_farm(options, runtime, entries),
                {runtime, election, entries},
                JobNumbers(runtime, entries),
-               open_catalog(runtime, context_.farm, store)},
+               open_catalog(runtime, context_.farm, store),
+               {runtime, context_.store, entries}},
       membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
       recall_(context_, membership_, entries, std::move(on_gathered)),
       directory_(context_, membership_),
@@ -79,7 +83,10 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
                [this](const BlobId& id) { return board_.is_in_use(id); }),
       library_(context_, membership_, directory_, entries),
       board_(context_, membership_, directory_, library_, entries, [this] { review_jobs_soon(); }),
+      revocations_(context_, entries),
+      inheritance_(context_, directory_, library_, entries),
       store_keeper_(context_, membership_, directory_, entries),
+      takeover_(context_, entries),
       drainer_(context_, membership_, blob_copier_, record_copier_, library_, board_),
       api_(context_, membership_, directory_, library_, board_, drainer_),
       elected_at_(runtime.now()) {
@@ -88,8 +95,9 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
     for (const Holders& holders : entry.second.placement())
       membership_.add_vacancies_below(std::ranges::max(holders) + 1U);
   }
-  election.write({{FarmState::kKey, context_.farm.serialized()}},
-                 [this] { farm_recorded_ = true; });
+  Election::Writes farm = {{FarmState::kKey, context_.farm.serialized()}};
+  context_.numbers.record_the_early(farm);
+  election.write(std::move(farm), [this] { farm_recorded_ = true; });
   runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
 }
 
@@ -125,6 +133,8 @@ pb::Envelope Leader::bare_plan(const pb::WorkerRecord& worker) const {
 
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   if (!is_loaded_) return;
+  // A worker of the farm that has replaced this one may have been given the addresses of both.
+  if (context_.claim.is_lost() && heartbeat.library_mark().farm() != context_.lineage()) return;
   // Such a worker starts afresh when it learns whose leader this is, and joins then.
   if (is_of_another_farm(heartbeat)) return turn_away(from, heartbeat, "");
   if (is_successor(heartbeat) && !adopt_own_kernel()) return turn_away(from, heartbeat, "");
@@ -238,9 +248,19 @@ void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
   }
   if (!may_answer()) return reply.try_again("the new leader is waiting for the workers to report");
   if (recall_.expects_news()) return reply.try_again("it is taking back what etcd has forgotten");
-  if (request.has_backups() || request.has_change_backup())
+  if (request.has_backups()) return reply.catching([&] { backups_.handle(request, reply); })();
+  if (!is_an_order(request) && !request.has_change_backup()) return api_.handle(request, reply);
+  if (context_.claim.is_lost())
+    return reply.fail(pb::ApiResponse::FAILED, context_.claim.describe_loss());
+  if (!inheritance_.is_settled()) return reply.try_again("the restored farm is listing its store");
+  carry_out(request, context_.claim.fenced(reply));
+}
+
+void Leader::carry_out(const pb::ApiRequest& request, const Reply& reply) {
+  if (request.has_change_backup()) {
+    revocations_.record();
     return reply.catching([&] { backups_.handle(request, reply); })();
-  if (!is_an_order(request)) return api_.handle(request, reply);
+  }
   api_.handle(request, Reply(lifetime_.guard([this, reply](pb::ApiResponse response) {
                 if (response.status() != pb::ApiResponse::OK)
                   return reply.send(std::move(response));
@@ -350,6 +370,7 @@ void Leader::review_storage() {
   board_.restart_some();
   board_.review_storage(blob_copier_);
   shelf_.review();
+  inheritance_.review();
   store_keeper_.review();
   blob_gc_.review();
   drainer_.review();

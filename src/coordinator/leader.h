@@ -4,6 +4,7 @@
 #include "coordinator/api/backup_api.h"
 #include "coordinator/api/gateway_api.h"
 #include "coordinator/blobs/blob_gc.h"
+#include "coordinator/recall/inheritance.h"
 #include "coordinator/recall/record_copier.h"
 #include "coordinator/recall/renewal.h"
 #include "coordinator/scenes/rollback_detector.h"
@@ -39,6 +40,7 @@ class Leader {
   bool adopt_own_kernel();
   void take_reports(Membership::Member& member, const pb::Heartbeat& heartbeat);
   void forget_worker(WorkerNumber worker);
+  void carry_out(const pb::ApiRequest& request, const Reply& reply);
   bool may_answer() const;
   bool settle();
   void tick();
@@ -60,12 +62,15 @@ class Leader {
   RollbackDetector rollbacks_{context_};
   SceneLibrary library_;
   JobBoard board_;
-  Renewal renewal_{context_, library_, board_};
+  Revocations revocations_;
+  Inheritance inheritance_;
+  Renewal renewal_{context_, library_, board_, revocations_};
   SceneShelf shelf_{context_, membership_, directory_, library_};
   StoreKeeper store_keeper_;
+  Takeover takeover_;
   Drainer drainer_;
   ApiHandler api_;
-  BackupApi backups_{context_, library_, board_, store_keeper_.backups()};
+  BackupApi backups_{context_, library_, board_, store_keeper_.backups(), takeover_};
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
 
   bool is_loaded_ = false;  // Heartbeats are ignored until all the jobs are loaded.

@@ -59,7 +59,19 @@ void restore_backup(const BackupOptions& options) {
     throw BadInput(
         "this farm made backup {}, or has already been restored. To go back to it needs a new farm",
         options.name);
-  change_backup(farm, options.name, pb::BackupChange::RESTORE);
+  try {
+    change_backup(farm, options.name, pb::BackupChange::RESTORE);
+  } catch (const RefusedForNow&) {
+    // Our patience may have run out just as the farm began. Exit 75 must mean that it has not.
+    pb::ApiResponse listed;
+    try {
+      listed = list_backups(farm);
+    } catch (const RefusedForNow& silence) {
+      throw Failure("the restore may have begun; `ferry backup --list` will tell: {}",
+                    silence.what());
+    }
+    if (std::ranges::none_of(listed.backups(), is_the_farms)) throw;
+  }
   print_note("The farm has the scenes, jobs and images of backup {}.\n", options.name);
 }
 

@@ -155,19 +155,20 @@ void run_coordinator(const CoordinatorCommand& command) {
     leads = at == transport.address();
     gateway.set_leader(at);
   };
-  const CoordinatorOptions options{
-      .name = node.name,
-      .url = url,
-      .kernel = kernel,
-      .limits = command.limits,
-      .replicas = command.replicas,
-      .keep_unused = command.keep_unused,
-      .library_memory = command.library_memory,
-      .address = transport.address(),
-      .on_leader = on_leader,
-      .copies = command.copies,
-      .store = command.store,
-      .open_store = std::bind_front(open_object_store, std::ref(runtime))};
+  CoordinatorOptions options{.name = node.name,
+                             .url = url,
+                             .kernel = kernel,
+                             .limits = command.limits,
+                             .replicas = command.replicas,
+                             .keep_unused = command.keep_unused,
+                             .library_memory = command.library_memory,
+                             .address = transport.address(),
+                             .on_leader = on_leader,
+                             .copies = command.copies,
+                             .store = command.store,
+                             .open_store = std::bind_front(open_object_store, std::ref(runtime))};
+  if (security)
+    options.pool_revocations = std::bind_front(&TokenCache::pool_revocations, security->tokens);
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
   std::optional<RevocationList> revocations;
@@ -191,17 +192,22 @@ void run_coordinator(const CoordinatorCommand& command) {
     });
   };
   const auto handle = [&](pb::ApiRequest request, Reply::Answer answer) {
-    if (revocations && !revocations->has_been_read() && !request.has_coordinator())
-      return answer(api_refusal(pb::ApiResponse::UNAVAILABLE, "it has not yet heard from etcd"));
-    // A leader that is cut off from etcd resigns, but a standby's gateway would go on for ever.
-    if (revocations && is_for_a_gateway(request) && !leads && !revocations->is_fresh())
-      return answer(api_refusal(pb::ApiResponse::UNAVAILABLE, "it has lost touch with etcd"));
     if (is_for_a_gateway(request)) return gateway.handle(std::move(request), std::move(answer));
     if (!request.has_coordinator()) return handle_on_loop(std::move(request), std::move(answer));
     // The doctor asks this, and a rolling restart goes by its word.
     if (security) answer = with_health_of_secrets(std::move(answer), *key, *security->tokens);
     watch.refresh([handle_on_loop, request, answer] { handle_on_loop(request, answer); });
   };
+  if (security) {
+    security->doubt = [&](const pb::ApiRequest& request) {
+      if (!revocations->has_been_read() && !request.has_coordinator())
+        return "it has not yet heard from etcd";
+      // A leader that is cut off from etcd resigns, but a standby's gateway would go on for ever.
+      if (is_for_a_gateway(request) && !leads && !revocations->is_fresh())
+        return "it has lost touch with etcd";
+      return "";
+    };
+  }
   const HttpServer server(command.http, security, handle);
   const std::jthread rotation =
       command.logs.empty() ? std::jthread() : keep_rotating_logs(command.logs);

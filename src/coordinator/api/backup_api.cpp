@@ -1,15 +1,6 @@
 #include "coordinator/api/backup_api.h"
 
-#include "coordinator/stored/restorer.h"
-#include "coordinator/stored/snapshot.h"
-
 namespace ferry {
-namespace {
-
-// A farm that runs rewrites its probe twice in this time.
-constexpr Duration kTimeToWatch = 5 * kRepairDelay / 2;
-
-}  // namespace
 
 void BackupApi::handle(const pb::ApiRequest& request, const Reply& reply) {
   if (!context_.store.exists() && request.has_backups()) return reply.send({});
@@ -58,10 +49,11 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
         remove(std::move(objects), reply);
       });
     case pb::BackupChange::RESTORE:
-      if (context_.store.claim.ends_with("." + name)) return reply.send({});
+      if (context_.claim.key().ends_with("." + name)) return reply.send({});
       if (named.empty()) throw NotFound("the store has no backup {}", name);
       if (named.size() > 1) throw BadInput("several farms have a backup {}", name);
-      return restore(named[0], reply);
+      require_an_empty_farm();
+      return takeover_.advance(named[0].farm, StoreKeys(named[0].farm).backup(name));
     default: throw BadInput("the action must be make, remove or restore");
   }
 }
@@ -96,41 +88,6 @@ void BackupApi::remove(std::vector<std::string> keys, const Reply& reply) {
   keys.pop_back();
   context_.store.link().remove(
       key, unless_failed(reply, [=, this](const auto&) { remove(keys, reply); }));
-}
-
-void BackupApi::restore(const StoreKeys::Backup& backup, const Reply& reply) {
-  require_an_empty_farm();
-  const StoreKeys keys(backup.farm);
-  const auto judge = [=, this](ObjectStore::Answer probe) {
-    const Instant now = context_.runtime.now();
-    if (watch_.key != keys.probe() || now - watch_.since > 2 * kTimeToWatch)
-      watch_ = {keys.probe(), probe.bytes, now};
-    if (probe.bytes != watch_.probe) {
-      watch_ = {};
-      throw RefusedForNow("the farm that made this backup still runs; stop its coordinators first");
-    }
-    if (now - watch_.since < kTimeToWatch)
-      throw NotYetKnown("making sure that the farm which made the backup has stopped");
-    check_and_restore(keys.backup(backup.name), reply);
-  };
-  context_.store.link().get(keys.probe(), std::nullopt, unless_failed(reply, judge));
-}
-
-void BackupApi::check_and_restore(const std::string& key, const Reply& reply) {
-  const auto begin = [=, this](const std::string& damage) {
-    if (!damage.empty()) throw BadInput("{}", damage);
-    require_an_empty_farm();
-    context_.election.write(
-        {{Restorer::kKey, key}, {FarmState::kKey, context_.farm.serialized()}}, [this] {
-          context_.runtime.after({}, lifetime_.guard([this] { context_.election.start_over(); }));
-        });
-  };
-  context_.store.link().get(
-      key, std::nullopt, unless_failed(reply, [=, this](ObjectStore::Answer backup) {
-        context_.runtime.try_in(
-            Runtime::Pool::kCompute, [bytes = std::move(backup.bytes)] { decode_snapshot(bytes); },
-            lifetime_.guard(reply.catching(begin)));
-      }));
 }
 
 // A listing that overlaps its work may lack a backup that it has made.

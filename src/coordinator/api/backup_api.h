@@ -2,31 +2,25 @@
 
 #include "coordinator/board/job_board.h"
 #include "coordinator/stored/backup_maker.h"
+#include "coordinator/stored/takeover.h"
 
 namespace ferry {
 
 // Answers the requests that list, make, remove and restore backups.
 class BackupApi {
  public:
-  BackupApi(LeaderContext& context, SceneLibrary& library, JobBoard& board, BackupMaker& maker)
-      : context_(context), library_(library), board_(board), maker_(maker) {}
+  BackupApi(LeaderContext& context, SceneLibrary& library, JobBoard& board, BackupMaker& maker,
+            Takeover& takeover)
+      : context_(context), library_(library), board_(board), maker_(maker), takeover_(takeover) {}
 
   void handle(const pb::ApiRequest& request, const Reply& reply);
 
  private:
   using Entries = std::vector<ObjectStore::Entry>;
-  // The probe of the farm that is to be restored, as it has been since some time.
-  struct Watch {
-    std::string key;
-    Bytes probe;
-    Instant since;
-  };
 
   void dispatch(const pb::ApiRequest& request, const Entries& backups, const Reply& reply);
   void make(const std::string& name);
   void remove(std::vector<std::string> keys, const Reply& reply);
-  void restore(const StoreKeys::Backup& backup, const Reply& reply);
-  void check_and_restore(const std::string& key, const Reply& reply);
   void require_an_idle_maker() const;
   void require_an_empty_farm() const;
   void list(const std::string& prefix, Entries entries, const Reply& reply,
@@ -38,7 +32,7 @@ class BackupApi {
   SceneLibrary& library_;
   JobBoard& board_;
   BackupMaker& maker_;
-  Watch watch_;
+  Takeover& takeover_;
   Lifetime lifetime_;
 };
 

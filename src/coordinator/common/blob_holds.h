@@ -51,6 +51,7 @@ class BlobHolds {
 
   // Call it once a tick. It applies part of a large hold or release, and returns how many blobs.
   size_t advance();
+  bool is_changing() const { return !table_->changes.empty(); }
 
   // Whether any hold names the blob.
   bool is_held(const BlobId& id) const;

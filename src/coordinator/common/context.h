@@ -9,7 +9,7 @@
 #include "coordinator/common/logbook.h"
 #include "coordinator/common/plan_clock.h"
 #include "coordinator/common/refusals.h"
-#include "coordinator/common/store_catalog.h"
+#include "coordinator/common/store_claim.h"
 #include "coordinator/election/election.h"
 #include "protocol/terms.h"
 #include "protocol/wire/endpoint.h"
@@ -20,6 +20,10 @@ namespace ferry {
 // little state that several folders share. It holds no parts, so they cannot reach each other
 // through it.
 struct LeaderContext {
+  // What workers' marks and copies of records go by. A restored farm has the id and the folder of
+  // the one that it replaces, but nothing that the old one did after the backup is its own.
+  uint64_t lineage() const { return claim.key().empty() ? farm.id() : hash_text(claim.key()); }
+
   const CoordinatorOptions& options;
   Runtime& runtime;
   Endpoint& endpoint;
@@ -29,6 +33,7 @@ struct LeaderContext {
   History history{runtime, election};
   JobNumbers numbers{runtime};
   StoreCatalog store{runtime};
+  StoreClaim claim{runtime, store};
   // Whether a worker may yet bring back records that etcd has forgotten. Meanwhile nothing is
   // deleted for want of a record. Recall decides it.
   bool may_lack_records = false;

@@ -1,8 +1,11 @@
 #include "coordinator/common/job_numbers.h"
 
 #include <algorithm>
+#include <bit>
+#include <cmath>
 
 #include "base/error.h"
+#include "base/hash.h"
 #include "coordinator/common/farm_state.h"
 
 namespace ferry {
@@ -19,9 +22,14 @@ JobNumbers::JobNumbers(Runtime& runtime, const Election::Entries& entries) : run
   given_.try_emplace(1, std::max(farm.next_job(), 1U) - 1);
 }
 
+// A process that comes back from a snapshot of its machine may have given the rest of its run, and
+// draws the same random numbers again. Only the time of day tells it apart.
 uint32_t JobNumbers::take(Election::Writes& writes) {
-  if (current_ == 0) record(1, writes);
-  if (current_ == 0 || given_.at(current_) == kRunLength) current_ = draw_run();
+  const double apart = runtime_.unix_seconds() - seconds(runtime_.now().time_since_epoch());
+  const bool has_leapt = std::abs(apart - clocks_apart_) > seconds(kLeastSilence);
+  clocks_apart_ = apart;
+  if (current_ == 0) record_the_early(writes);
+  if (current_ == 0 || has_leapt || given_.at(current_) == kRunLength) current_ = draw_run();
   const uint32_t number = current_ + given_[current_]++;
   record(current_, writes);
   return number;
@@ -30,7 +38,8 @@ uint32_t JobNumbers::take(Election::Writes& writes) {
 uint32_t JobNumbers::draw_run() {
   if (given_.size() > kRuns) throw Failure("the farm has no job numbers left; found a new one");
   for (;;) {
-    const uint32_t run = kFirst + static_cast<uint32_t>(runtime_.random() % kRuns) * kRunLength;
+    const uint64_t lot = hash_of(runtime_.random(), std::bit_cast<uint64_t>(clocks_apart_));
+    const uint32_t run = kFirst + static_cast<uint32_t>(lot % kRuns) * kRunLength;
     if (given_.contains(run)) continue;
     own_.insert(run);
     return run;

@@ -19,11 +19,17 @@ class JobNumbers {
   static constexpr uint32_t kFirst = 100'000'000;
   static constexpr uint32_t kRunLength = 1000;
   static constexpr uint32_t kRuns = 900'000;
+  // Places start above all the runs, since 289be607 numbers jobs by their places, and a farm may go
+  // back to it.
+  static constexpr uint32_t kFirstPlace = kFirst + kRuns * kRunLength;
 
   explicit JobNumbers(Runtime& runtime, const Election::Entries& entries = {});
 
   // Returns a new number, and adds its record to `writes`. Throws Failure if none is left.
   uint32_t take(Election::Writes& writes);
+  // Adds the record of how many jobs were numbered by their places. It must be in etcd by the time
+  // that the next place has risen.
+  void record_the_early(Election::Writes& writes) const { record(1, writes); }
   // Notes the number of a job that the farm has, in case the record of its run was lost.
   void note(uint32_t number);
   bool was_given(uint32_t number) const;
@@ -40,6 +46,7 @@ class JobNumbers {
   std::map<uint32_t, uint32_t> given_;  // How many numbers of each run, by its first.
   std::set<uint32_t> own_;
   uint32_t current_ = 0;
+  double clocks_apart_ = 0;  // The time of day less the steady clock, in seconds, at the last job.
 };
 
 }  // namespace ferry

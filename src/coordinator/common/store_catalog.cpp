@@ -8,6 +8,7 @@ namespace ferry {
 bool StoreCatalog::has(const BlobId& id) const {
   const auto entry = entries_.find(id);
   return entry != entries_.end() && !entry->second.is_an_image() &&
+         !disowned.contains(entry->second.generation) &&
          runtime_.now() >= entry->second.doubted_until;
 }
 

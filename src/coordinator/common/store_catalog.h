@@ -65,9 +65,9 @@ class StoreCatalog {
   uint64_t blobs() const { return blobs_; }
   uint64_t blob_bytes() const { return blob_bytes_; }
 
-  std::string trouble;      // For people: what goes wrong between some node and the store.
-  bool is_failing = false;  // Whether that is so for the leader, or for most workers.
-  std::string claim;        // The key of the farm's own, if it has been restored.
+  std::string trouble;          // For people: what goes wrong between some node and the store.
+  bool is_failing = false;      // Whether that is so for the leader, or for most workers.
+  std::set<uint64_t> disowned;  // The generations that a replaced farm may yet delete.
   std::set<BlobId> wanted;
   std::map<BlobId, uint64_t> arriving;  // The generations that workers have been told to put.
   bool wants_a_listing = false;

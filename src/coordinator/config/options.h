@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "coordinator/config/job_limits.h"
 #include "coordinator/config/replica_allowance.h"
 #include "coordinator/config/timing.h"
@@ -30,6 +32,9 @@ struct CoordinatorOptions {
   // journal/a-durable-store.md.
   std::string store;
   OpenStore open_store;
+  // On a farm with tokens: is given the digests of some that are revoked, and returns those of all
+  // that this coordinator knows to be.
+  std::function<std::set<std::string>(const std::set<std::string>&)> pool_revocations;
 };
 
 }  // namespace ferry

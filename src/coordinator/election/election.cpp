@@ -9,7 +9,6 @@ namespace ferry {
 namespace {
 
 const std::string kLeaderKey = "/ferry/leader";
-const std::string kDataPrefix = "/ferry/data/";
 
 constexpr Duration kTick = 100ms;
 // The most that a slow etcd adds to the limits on a leader's silence.
@@ -225,7 +224,7 @@ void Election::read_page(uint64_t term, Transaction transaction) {
 void Election::take_page(uint64_t term, Entries page) {
   const uint64_t bytes_before = record_bytes_;
   for (auto& [key, value] : page) {
-    const std::string name = key.substr(kDataPrefix.size());
+    const std::string name = key.substr(strlen(kDataPrefix));
     count_record(name, value.size());
     loaded_[name] = std::move(value);
   }

@@ -37,8 +37,10 @@ class Election {
   using Entries = std::map<std::string, std::string>;
   using Writes = std::map<std::string, std::optional<std::string>>;
 
+  static constexpr const char* kDataPrefix = "/ferry/data/";  // Of the records' keys in etcd.
+
   struct Handlers {
-    std::function<void(const Entries& everything)> on_elected;
+    std::function<void(Entries everything)> on_elected;
     std::function<void()> on_deposed;
   };
 

@@ -16,6 +16,9 @@ constexpr size_t kSlots = 1024;  // An artist has up to eight.
 constexpr uint64_t kBufferedBytes = 256 * kMegabyte;
 constexpr uint32_t kHelpers = 4;
 constexpr int kMethodNotAllowed = 405;
+constexpr const char* kUselessToken =
+    "the token is missing, unknown or revoked; an operator makes a farm file with `ferry token "
+    "issue`";
 
 // A URL that shows a route's answer in another format, with that route's access rules.
 struct Page {
@@ -83,6 +86,7 @@ HttpServer::HttpServer(const HostPort& bind_to, const std::optional<Security>& s
                        Handler handle)
     : handle_(std::move(handle)),
       tokens_(security ? security->tokens : nullptr),
+      doubt_(security ? security->doubt : nullptr),
       server_(bind_to,
               {.tls = security ? security->tls.server_context(Tls::Clients::kAnyone) : nullptr,
                .slots = kSlots,
@@ -107,11 +111,7 @@ WebServer::Verdict HttpServer::judge(const RequestHead& head) const {
     return refuse(Status::UNAVAILABLE,
                   "it cannot read its tokens; `ferry token list` there says why");
   }
-  if (tokens_ && !caller) {
-    return refuse(Status::UNAUTHENTICATED,
-                  "the token is missing, unknown or revoked; an operator makes a farm file with "
-                  "`ferry token issue`");
-  }
+  if (tokens_ && !caller) return refuse(Status::UNAUTHENTICATED, kUselessToken);
   if (const std::string version = api_version_of(head); version != std::to_string(kApiVersion)) {
     const bool is_a_number = version.find_first_not_of("0123456789") == std::string::npos;
     return refuse(
@@ -141,7 +141,8 @@ WebServer::Verdict HttpServer::judge(const RequestHead& head) const {
 WebServer::Admission HttpServer::admit(const Route& route, const RequestHead& head,
                                        const std::optional<pb::Caller>& caller) const {
   const Page* page = find_page(head);
-  const auto serve = [this, &route, page, caller, sent_as = encoding_named_by(head, "content-type"),
+  const auto serve = [this, &route, page, caller, token = std::string(token_in(head)),
+                      sent_as = encoding_named_by(head, "content-type"),
                       encoding = encoding_named_by(head, "accept"),
                       target = page != nullptr ? std::string(route.path) : head.target](
                          std::string body, const WebServer::Respond& respond) {
@@ -158,7 +159,13 @@ WebServer::Admission HttpServer::admit(const Route& route, const RequestHead& he
     try {
       pb::ApiRequest request =
           decode_request(route, {std::string(route.method), target, std::move(body)}, sent_as);
-      if (caller) sign(request, *caller);
+      if (caller) {
+        if (const std::string doubt = doubt_(request); !doubt.empty())
+          return answer(api_refusal(Status::UNAVAILABLE, doubt));
+        if (tokens_->is_revoked(token))
+          return answer(api_refusal(Status::UNAUTHENTICATED, kUselessToken));
+        sign(request, *caller);
+      }
       handle_(std::move(request), answer);
     } catch (const BadInput& error) {
       answer(api_refusal(Status::BAD_INPUT, error.what()));

@@ -10,7 +10,8 @@ namespace ferry {
 struct Route;
 
 // Serves the API of docs/api.md on threads of its own, from construction to destruction. Whether a
-// request may be made is settled from its head, before any of its body is read.
+// request may be made is settled from its head, before any of its body is read. But one whose token
+// is known to be revoked once the body has come is refused then.
 class HttpServer {
  public:
   // Called from many threads. It may answer from any, even after the server is gone, or never.
@@ -19,6 +20,10 @@ class HttpServer {
   struct Security {
     Tls tls;
     std::shared_ptr<TokenCache> tokens;
+    // Why the tokens may lack a revocation that this request must wait for, or an empty string.
+    std::function<std::string(const pb::ApiRequest&)> doubt = [](const auto&) {
+      return std::string();
+    };
   };
 
   // Without security it serves anyone who addresses it as loopback. Throws Failure if it cannot
@@ -34,6 +39,7 @@ class HttpServer {
 
   const Handler handle_;
   const std::shared_ptr<TokenCache> tokens_;
+  const decltype(Security::doubt) doubt_;
   WebServer server_;
 };
 

@@ -84,4 +84,20 @@ void TokenCache::revoke(const std::set<Bits256>& digests) const {
   revoked_.insert(digests.begin(), digests.end());
 }
 
+bool TokenCache::is_revoked(std::string_view token) const {
+  const Bits256 digest = sha256(bytes_of(token));
+  const std::lock_guard lock(revoked_mutex_);
+  return revoked_.contains(digest);
+}
+
+std::set<std::string> TokenCache::pool_revocations(const std::set<std::string>& digests) const {
+  const std::lock_guard lock(revoked_mutex_);
+  for (const std::string& digest : digests) {
+    if (const std::optional<Bits256> bits = from_hex(digest)) revoked_.insert(*bits);
+  }
+  std::set<std::string> all;
+  for (const Bits256& bits : revoked_) all.insert(to_hex(bits));
+  return all;
+}
+
 }  // namespace ferry

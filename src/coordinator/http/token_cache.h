@@ -31,8 +31,11 @@ class TokenCache {
     std::string trouble;  // Why the file cannot be read, if it cannot.
   };
   Report report() const;
-  // This alone never waits for the disk.
+  // These alone never wait for the disk.
   void revoke(const std::set<Bits256>& digests) const;
+  bool is_revoked(std::string_view token) const;
+  // As CoordinatorOptions::pool_revocations.
+  std::set<std::string> pool_revocations(const std::set<std::string>& digests) const;
 
  private:
   struct Reading {

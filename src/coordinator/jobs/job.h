@@ -199,6 +199,7 @@ class Job {
   TileReports reports_;
   std::unique_ptr<FilmLedger> film_;
   std::unique_ptr<StoredImage> image_;  // While it is open, if it is for the store.
+  ClaimCheck claim_check_;
   bool is_evicted_ = false;
   pb::CountsRecord counts_;                          // The counts as etcd has them.
   std::optional<pb::CountsRecord> intended_counts_;  // While they are being written.

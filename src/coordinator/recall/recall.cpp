@@ -16,7 +16,7 @@ Recall::Recall(LeaderContext& context, const Membership& membership,
       stamps_(context, entries) {}
 
 void Recall::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat) {
-  const bool is_ours = heartbeat.farm_of_copies() == context_.farm.id();
+  const bool is_ours = heartbeat.farm_of_copies() == context_.lineage();
   const uint64_t newest = newest_[worker] = is_ours ? heartbeat.newest_serial() : 0;
   const uint64_t mark = hash_of(hash_text(heartbeat.worker().name()), newest);
   if (context_.history.has(newest) || context_.history.has_recalled(mark)) {
@@ -38,10 +38,14 @@ bool Recall::is_checked(WorkerNumber worker) const {
 std::vector<WorkerNumber> Recall::awaited_keepers() const {
   std::vector<WorkerNumber> awaited;
   if (!context_.farm.lacks_keepers()) return awaited;
+  std::vector<WorkerNumber> known;
   for (const auto& [name, worker] : known_at_first_) {
-    if (!is_checked(worker) && !membership_[worker].record.draining()) awaited.push_back(worker);
+    if (membership_[worker].record.draining()) continue;
+    known.push_back(worker);
+    if (!is_checked(worker)) awaited.push_back(worker);
   }
-  if (membership_.copies_among(awaited) < 2) awaited.clear();
+  if (awaited.size() < 2 || membership_.spans_domains(awaited) != membership_.spans_domains(known))
+    awaited.clear();
   // One that is forgotten meanwhile has told nothing, and so does not make the others needless.
   std::erase_if(awaited,
                 [&](WorkerNumber worker) { return membership_[worker].record.forgotten(); });
@@ -114,7 +118,7 @@ void Recall::read(WorkerNumber worker, const std::function<void(const pb::Record
   request.set_read_copies(from);
   const auto hear = [this, worker, from, take, done](const pb::Response& response) {
     const pb::RecordCopies& page = response.copies();
-    if (page.farm() != context_.farm.id()) return done(false);
+    if (page.farm() != context_.lineage()) return done(false);
     std::ranges::for_each(page.copies(), take);
     if (page.next() > from) return read(worker, take, done, page.next());
     done(true);
@@ -130,7 +134,7 @@ void Recall::give(WorkerNumber worker,
   if (from == copies->size() || !is_checked(worker)) return done(is_checked(worker));
   pb::Request request;
   pb::RecordCopies& page = *request.mutable_keep_copies();
-  page.set_farm(context_.farm.id());
+  page.set_farm(context_.lineage());
   for (size_t bytes = 0; from < copies->size(); bytes += (*copies)[from++].ByteSizeLong()) {
     if (bytes >= kBytesAtOnce && (*copies)[from].serial() != (*copies)[from - 1].serial()) break;
     *page.add_copies() = (*copies)[from];

@@ -15,6 +15,7 @@ void Renewal::review() {
   period_ = period;
   renew_scenes();
   renew_jobs();
+  revocations_.restate();
 }
 
 // Those that were used last come first.

@@ -1,17 +1,19 @@
 #pragma once
 
 #include "coordinator/board/job_board.h"
+#include "coordinator/stored/revocations.h"
 
 namespace ferry {
 
-// Workers keep only their latest copies, and a scene or a paused job may outlast any number of
-// jobs. So every so many jobs, these are written again as they are, which has them copied again.
+// Workers keep only their latest copies, and a scene, a paused job or a revocation may outlast any
+// number of jobs. So every so many jobs, these are written again as they are, which has them copied
+// again.
 class Renewal {
  public:
   static constexpr uint32_t kPeriodInJobs = 2000;
 
-  Renewal(LeaderContext& context, SceneLibrary& library, JobBoard& board)
-      : context_(context), library_(library), board_(board) {}
+  Renewal(LeaderContext& context, SceneLibrary& library, JobBoard& board, Revocations& revocations)
+      : context_(context), library_(library), board_(board), revocations_(revocations) {}
 
   // Call it once a tick.
   void review();
@@ -24,6 +26,7 @@ class Renewal {
   LeaderContext& context_;
   SceneLibrary& library_;
   JobBoard& board_;
+  Revocations& revocations_;
   uint32_t period_ = context_.farm.next_job() / kPeriodInJobs;
 };
 

@@ -4,6 +4,7 @@
 #include "coordinator/recall/stamps.h"
 #include "coordinator/scenes/name_table.h"
 #include "coordinator/scenes/scene_changes.h"
+#include "coordinator/stored/revocations.h"
 
 namespace ferry {
 namespace {
@@ -31,6 +32,7 @@ class Mender {
 
   // A scene comes before the jobs and names that need it, and goes after them.
   std::vector<Election::Writes> mend() {
+    for_each_forgotten(Revocations::kPrefix, &Mender::replace);
     for_each_forgotten(HeldScene::kPrefix, &Mender::restore_scene);
     for_each_forgotten(HeldScene::kStandingPrefix, &Mender::replace);
     for_each_forgotten(NameTable::kPrefix, &Mender::replace);

@@ -2,7 +2,7 @@
 
 #include "coordinator/election/election.h"
 
-// The one place that knows of records which Ferry does not write any more (docs/formats.md). Those
+// Knows of records which Ferry does not write any more (docs/formats.md). Those
 // of 289be607 are read as they are.
 namespace ferry::released {
 

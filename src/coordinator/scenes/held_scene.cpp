@@ -173,7 +173,8 @@ size_t HeldScene::review_copies() {
   const bool is_safe = context_.store.exists()
                            ? store_check_.has_passed(context_.store) && is_whole()
                            : is_fully_copied();
-  if (record_.state() == pb::SceneRecord::COPYING && is_safe &&
+  if (claim_check_.passes(context_.claim, context_.runtime.now(),
+                          record_.state() == pb::SceneRecord::COPYING && is_safe) &&
       (record_.was_held() || membership_.can_take_new_data())) {
     if (!knows_its_blobs() && !unread_blobs_) hold_unread_blobs();
     record_.set_state(pb::SceneRecord::HELD);

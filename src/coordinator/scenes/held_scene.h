@@ -210,6 +210,7 @@ class HeldScene {
   bool fullness_is_stale_ = false;
   Instant fullness_at_;
   StoreCheck store_check_;
+  ClaimCheck claim_check_;
   bool spares_textures_ = false;
   bool pages_on_demand_ = false;  // This and the next are as in the workers' plans.
   std::vector<BlobId> whole_textures_;

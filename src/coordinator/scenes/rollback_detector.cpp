@@ -10,7 +10,7 @@ constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 void RollbackDetector::hear(const pb::Heartbeat& heartbeat) {
   FarmState& farm = context_.farm;
   const pb::LibraryMark& mark = heartbeat.library_mark();
-  const bool is_ours = mark.farm() == farm.id();
+  const bool is_ours = mark.farm() == context_.lineage();
   const uint32_t marked_job = is_ours ? mark.next_job() : 0;
   // Even a farm that had no scene may have been keeping those of another.
   const bool is_a_sign = is_ours ? mark.scenes_version() > farm.scenes_version() ||
@@ -58,7 +58,7 @@ void RollbackDetector::review() {
     save();
   }
   pb::LibraryMark mark;
-  mark.set_farm(farm.id());
+  mark.set_farm(context_.lineage());
   mark.set_scenes_version(farm.scenes_version());
   mark.set_next_job(farm.next_job());
   mark.set_serial(context_.history.last_serial());

@@ -1,27 +1,41 @@
 #include "coordinator/stored/restorer.h"
 
-#include "coordinator/membership/membership.h"
+#include "coordinator/stored/record_kinds.h"
+#include "coordinator/stored/revocations.h"
 #include "coordinator/stored/snapshot.h"
+#include "coordinator/stored/store_choice.h"
 
 namespace ferry {
 
-Restorer::Restorer(const CoordinatorOptions& options, Runtime& runtime, Election& election,
-                   StoreLink& store, Election::Entries entries)
-    : runtime_(runtime), election_(election), store_(store), old_(std::move(entries)) {
-  farm_.ParseFromString(old_.at(FarmState::kKey));
-  location_ = options.store.empty() ? farm_.store() : options.store;
-  store.open(location_);
-  fetch();
+Restorer::Restorer(Runtime& runtime, Election& election, StoreLink& store,
+                   Election::Entries entries)
+    : runtime_(runtime),
+      election_(election),
+      store_(store),
+      old_(std::move(entries)),
+      claim_(old_.contains(kClaimKey) ? old_.at(kClaimKey) : "") {
+  empty_farm_.ParseFromString(old_.at(FarmState::kKey));
+  store.open(empty_farm_.store());
+  check_claim();
 }
 
+void Restorer::check_claim() {
+  if (claim_.empty()) return give_up("an earlier version of Ferry began it");
+  list_claims(store_, StoreKeys::around(claim_), or_give_up([this](const auto& claims) {
+                if (claims.entries.empty() || claims.entries[0].key != claim_)
+                  return give_up("its claim is no longer the store's latest");
+                fetch();
+              }));
+}
+
+// A backup that is still there after the claim has its pin too, for all that the old farm deletes.
 void Restorer::fetch() {
   const auto take = [this](Result<Election::Entries> records) {
-    if (!records.value) return retry(records.error);
+    if (!records.value) return give_up(records.error);
     new_ = std::move(*records.value);
-    farm_.ParseFromString(new_[FarmState::kKey]);
-    claim();
+    add_revocations();
   };
-  store_.get(old_.at(kKey), std::nullopt, or_retry([this, take](ObjectStore::Answer backup) {
+  store_.get(old_.at(kKey), std::nullopt, or_give_up([this, take](ObjectStore::Answer backup) {
                runtime_.offload(
                    Runtime::Pool::kCompute,
                    [bytes = std::move(backup.bytes)] { return decode_snapshot(bytes); },
@@ -29,53 +43,56 @@ void Restorer::fetch() {
              }));
 }
 
-std::string Restorer::latest_claim(const std::vector<ObjectStore::Entry>& entries) {
-  for (const ObjectStore::Entry& entry : entries) {
-    const std::string name = entry.key.substr(entry.key.rfind('/') + 1);
-    if (name.find_first_not_of("0123456789abcdef") == 8 && name[8] == '.') return entry.key;
-  }
-  return {};
+void Restorer::add_revocations() {
+  const std::string folder = StoreKeys::around(claim_).revoked();
+  list_all(store_, folder, or_give_up([this, folder](const ObjectStore::Answer& revoked) {
+             for (const ObjectStore::Entry& entry : revoked.entries)
+               new_.insert(Revocations::record_of(entry.key.substr(folder.size())));
+             finish();
+           }));
 }
 
-void Restorer::claim() {
-  const StoreKeys keys(farm_.id());
-  store_.list(keys.claims(), "", or_retry([this, keys](const ObjectStore::Answer& earlier) {
-                const std::string key = keys.claim_after(
-                    latest_claim(earlier.entries),
-                    StoreKeys::backup_at(old_.at(kKey)).value_or(StoreKeys::Backup{}).name);
-                store_.put(key, std::make_shared<const Bytes>(),
-                           or_retry([this, key](const auto&) { replace_records(key); }));
-              }));
+void Restorer::finish() {
+  pb::FarmRecord farm;
+  farm.ParseFromString(new_[FarmState::kKey]);
+  if (farm.store() != empty_farm_.store()) leave_store(farm.store(), {}, election_);
+  farm.set_store(empty_farm_.store());
+  farm.clear_has_gone_back();
+  farm.clear_lacks_keepers();
+  runtime_.info("restoring {} records from {}", new_.size(), old_.at(kKey));
+  replace_records({{FarmState::kKey, farm.SerializeAsString()},
+                   {StoreClaim::kKey, claim_},
+                   {kClaimKey, std::nullopt}});
 }
 
-void Restorer::replace_records(const std::string& claim) {
+// The next leader withdraws the claim.
+void Restorer::give_up(const std::string& why) {
+  runtime_.warn("the restore is given up: {}", why);
+  new_.clear();
+  replace_records({});
+}
+
+void Restorer::replace_records(Election::Writes last) {
+  constexpr RecordKind kUnknown{.is_restored = true, .is_kept = false};
   Election::Writes changes;
-  for (const auto& entry : old_) changes[entry.first] = std::nullopt;
+  for (const auto& [key, value] : old_) {
+    if (!kind_of_record(key).value_or(kUnknown).is_kept) changes[key] = std::nullopt;
+  }
   for (auto& [key, value] : new_) {
-    if (!key.starts_with(Membership::kPrefix)) changes[key] = std::move(value);
+    if (kind_of_record(key).value_or(kUnknown).is_restored) changes[key] = std::move(value);
   }
-  farm_.set_store(location_);
-  const Election::Writes last = {
-      {FarmState::kKey, farm_.SerializeAsString()}, {kClaimKey, claim}, {kKey, std::nullopt}};
-  for (auto& change : changes) {
-    if (!last.contains(change.first)) election_.write({std::move(change)}, [] {});
-  }
-  election_.write(last, [this] {
-    runtime_.info("restored {} records from {}", new_.size(), old_.at(kKey));
+  for (auto& change : changes) election_.write({std::move(change)}, [] {});
+  last[kKey] = std::nullopt;
+  election_.write(std::move(last), [this] {
     runtime_.after({}, lifetime_.guard([this] { election_.start_over(); }));
   });
 }
 
-ObjectStore::Done Restorer::or_retry(ObjectStore::Done then) {
+ObjectStore::Done Restorer::or_give_up(ObjectStore::Done then) {
   return lifetime_.guard([this, then = std::move(then)](ObjectStore::Answer answer) {
-    if (!answer.ok()) return retry(answer.error);
+    if (!answer.ok()) return give_up(answer.error);
     then(std::move(answer));
   });
-}
-
-void Restorer::retry(const std::string& why) {
-  runtime_.warn("the backup cannot be restored yet: {}", why);
-  runtime_.after(kRepairDelay, lifetime_.guard([this] { fetch(); }));
 }
 
 }  // namespace ferry

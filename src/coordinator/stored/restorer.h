@@ -6,37 +6,36 @@
 
 namespace ferry {
 
-// Runs in the place of a Leader while etcd names a backup to restore. It replaces all the records
-// with the backup's, erases that name with the last of them, and ends its term. So a restore that
-// is interrupted is begun again by whoever leads next.
+// Runs in the place of a Leader while etcd names a backup to restore, whose folder this farm has
+// claimed by then. It replaces the records with the backup's, erases that name with the last of
+// them, and ends its term. So a restore that is interrupted is begun again by whoever leads next.
+//
+// If the store fails, or the claim is no longer the latest, it leaves an empty farm instead.
 class Restorer {
  public:
   static constexpr const char* kKey = "restoring";  // Its value is the backup's key.
-  // Its value is the key of the farm's latest claim (StoreKeys::claims).
-  static constexpr const char* kClaimKey = "restored";
+  // Its value is the key of a claim that may be in the store, and that no restore has made good.
+  static constexpr const char* kClaimKey = "claiming";
 
-  Restorer(const CoordinatorOptions& options, Runtime& runtime, Election& election,
-           StoreLink& store, Election::Entries entries);
-
-  // Of a listing of claims, in which a file browser may have left files of its own. It may be
-  // empty.
-  static std::string latest_claim(const std::vector<ObjectStore::Entry>& entries);
+  Restorer(Runtime& runtime, Election& election, StoreLink& store, Election::Entries entries);
 
  private:
+  void check_claim();
   void fetch();
-  void claim();
-  void replace_records(const std::string& claim);
-  // Goes on with a sound answer, and otherwise starts again after a while.
-  ObjectStore::Done or_retry(ObjectStore::Done then);
-  void retry(const std::string& why);
+  void add_revocations();
+  void finish();
+  void give_up(const std::string& why);
+  // `last` is written after all else.
+  void replace_records(Election::Writes last);
+  ObjectStore::Done or_give_up(ObjectStore::Done then);
 
   Runtime& runtime_;
   Election& election_;
   StoreLink& store_;
   const Election::Entries old_;
-  std::string location_;
+  const std::string claim_;
+  pb::FarmRecord empty_farm_;
   Election::Entries new_;
-  pb::FarmRecord farm_;
   Lifetime lifetime_;
 };
 

@@ -26,7 +26,7 @@ StoreCollector::StoreCollector(LeaderContext& context, const Election::Entries& 
 
 void StoreCollector::review() {
   if (is_busy_ || context_.may_lack_records || context_.runtime.now() < next_batch_) return;
-  if (!condemned_.empty()) return delete_condemned();
+  if (!condemned_.empty()) return delete_if_ours();
   scan();
   if (scanned_to_ && candidates_.size() < kBatch) return;
   if (candidates_.empty() && fragments_.empty() && duplicates_.empty() && !has_met_a_pin_) return;
@@ -81,11 +81,18 @@ void StoreCollector::condemn() {
   if (condemned_.empty()) return end_batch(true);
   context_.runtime.info("collecting {} unused blobs and images from the store", condemned_.size());
   context_.election.write({{kKey, fmt::format("{}", fmt::join(condemned_, " "))}},
-                          [this] { delete_condemned(); });
+                          [this] { delete_if_ours(); });
+}
+
+void StoreCollector::delete_if_ours() {
+  is_busy_ = true;
+  context_.claim.confirm([this](bool is_held) {
+    if (!is_held) return end_batch(false);
+    delete_condemned();
+  });
 }
 
 void StoreCollector::delete_condemned() {
-  is_busy_ = true;
   std::vector<StoredBlob> blobs;
   for (const std::string& key : condemned_) {
     if (const std::optional<StoreKeys::Part> part = StoreKeys::part_at(key))
@@ -112,7 +119,7 @@ void StoreCollector::delete_images(const Runtime::Task& done) {
   const auto next = condemned_.upper_bound(context_.store.keys().images());
   if (next == condemned_.end()) return done();
   const auto take = [this, prefix = *next, done](const ObjectStore::Answer& page) {
-    if (!page.ok()) return done();
+    if (!page.ok() || context_.claim.is_lost()) return done();
     if (page.entries.empty()) {
       condemned_.erase(prefix);
       return delete_images(done);

@@ -9,9 +9,11 @@ namespace ferry {
 //
 // 1. It finds candidates, has etcd confirm all that made them garbage, and reads the pins.
 // 2. Those that are still garbage are condemned: they leave the catalog, and etcd gets their keys.
-// 3. It deletes them, and erases that record once the store has confirmed every deletion.
+// 3. It makes sure that no restore has claimed the folder.
+// 4. It deletes them, and erases that record once the store has confirmed every deletion.
 //
-// So no leader relies on an object that an earlier one may yet delete.
+// So no leader relies on an object that an earlier one may yet delete. A restored farm has its own
+// way to tell those (Inheritance).
 class StoreCollector {
  public:
   static constexpr const char* kKey = "condemned";
@@ -31,6 +33,7 @@ class StoreCollector {
  private:
   void scan();
   void condemn();
+  void delete_if_ours();
   void delete_condemned();
   void delete_images(const Runtime::Task& done);
   void delete_objects(const std::vector<std::string>& keys,

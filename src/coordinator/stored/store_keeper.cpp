@@ -1,6 +1,6 @@
 #include "coordinator/stored/store_keeper.h"
 
-#include "coordinator/stored/restorer.h"
+#include "coordinator/stored/store_choice.h"
 
 namespace ferry {
 namespace {
@@ -18,13 +18,17 @@ StoreKeeper::StoreKeeper(LeaderContext& context, const Membership& membership,
       collector_(context, entries),
       filler_(context, membership, directory, collector_),
       backups_(context, entries) {
-  if (entries.contains(Restorer::kClaimKey)) context.store.claim = entries.at(Restorer::kClaimKey);
+  for (const auto& farm : parse_records<pb::FarmRecord>(entries, FarmState::kKey)) {
+    if (farm.store_is_marked() && farm.store() != context.farm.store())
+      leave_store(farm.store(), entries, context.election);
+  }
   if (context.store.exists()) mark();
 }
 
 void StoreKeeper::mark() {
   if (context_.farm.store_is_marked()) {
     lister_.review();
+    lifetime_.every(context_.runtime, kUpkeepPeriod, [this] { probe(); });
     return probe();
   }
   const auto hear = [this](const ObjectStore::Answer& answer) {
@@ -38,24 +42,19 @@ void StoreKeeper::mark() {
                             lifetime_.guard(hear));
 }
 
-// So that an operator hears of trouble before an artist does.
+// So that an operator hears of trouble before an artist does, and a restore sees that the farm
+// runs. A call that hangs therefore does not hold up the next.
 void StoreKeeper::probe() {
-  check_claims();
+  if (context_.runtime.now() < next_probe_) return;
+  next_probe_ = context_.runtime.now() + kRepairDelay;
   const auto hear = [this](const ObjectStore::Answer& answer) {
-    context_.runtime.after(answer.ok() ? kRepairDelay : kCostlyPeriod,
-                           lifetime_.guard([this] { probe(); }));
+    if (!answer.ok()) next_probe_ = std::min(next_probe_, context_.runtime.now() + kCostlyPeriod);
   };
+  context_.claim.confirm([](bool) {});
+  if (context_.claim.is_lost()) return;
   context_.store.link().put(context_.store.keys().probe(),
                             shared_bytes(std::to_string(context_.runtime.random())),
                             lifetime_.guard(hear));
-}
-
-void StoreKeeper::check_claims() {
-  const auto hear = [this](const ObjectStore::Answer& claims) {
-    const std::string latest = Restorer::latest_claim(claims.entries);
-    if (claims.ok()) is_superseded_ = !latest.empty() && latest != context_.store.claim;
-  };
-  context_.store.link().list(context_.store.keys().claims(), "", lifetime_.guard(hear));
 }
 
 // A listing that overlapped a deletion could show a blob that has gone, so those two take turns.
@@ -67,14 +66,12 @@ void StoreKeeper::review() {
   if (!collector_.is_busy()) lister_.review();
   if (lister_.is_busy()) return;
   backups_.review();
-  if (backups_.under_way().empty() && is_superseded_ == false) collector_.review();
+  if (backups_.under_way().empty() && !context_.claim.is_lost()) collector_.review();
 }
 
 void StoreKeeper::review_trouble() {
   std::string trouble = context_.store.link().trouble();
-  if (is_superseded_ == true)
-    trouble =
-        "this farm has been restored on other machines, which may delete what it stores; stop it";
+  if (context_.claim.is_lost()) trouble = context_.claim.describe_loss();
   const auto lacks_it = [&](WorkerNumber worker) { return !membership_.reaches_the_store(worker); };
   context_.store.is_failing =
       !trouble.empty() ||
@@ -83,6 +80,11 @@ void StoreKeeper::review_trouble() {
     const Member& member = membership_[worker];
     if (trouble.empty() && !member.store_trouble.empty())
       trouble = fmt::format("{} (says {})", member.store_trouble, member.record.name());
+  }
+  const std::string& given = context_.options.store;
+  if (trouble.empty() && !given.empty() && given != context_.farm.store()) {
+    trouble = fmt::format("the farm has left {}, which is still the --store of {}; give it {}",
+                          given, context_.options.name, context_.farm.store());
   }
   if (trouble.empty() && !context_.store.trouble.empty())
     context_.runtime.info("the store works again");

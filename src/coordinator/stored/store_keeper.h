@@ -20,7 +20,6 @@ class StoreKeeper {
  private:
   void mark();
   void probe();
-  void check_claims();
   void review_trouble();
 
   LeaderContext& context_;
@@ -29,8 +28,7 @@ class StoreKeeper {
   StoreLister lister_{context_, collector_};
   StoreFiller filler_;
   BackupMaker backups_;
-  // Whether a farm that was restored has taken over the folder. Unset until the store has said.
-  std::optional<bool> is_superseded_;
+  Instant next_probe_;
   Lifetime lifetime_;
 };
 

@@ -74,9 +74,19 @@ bool StoreKeys::is_a_backups_name(std::string_view name) {
   return !name.empty() && name.size() <= 64 && std::ranges::all_of(name, is_plain);
 }
 
-std::string StoreKeys::claim_after(std::string_view latest, const std::string& backup) const {
+std::string StoreKeys::claim_after(std::string_view latest, uint64_t nonce,
+                                   const std::string& backup) const {
   const uint32_t place = Fields(latest.substr(latest.rfind('/') + 1)).number<uint32_t>() - 1;
-  return fmt::format("{}{:08x}.{}", claims(), place, backup);
+  return fmt::format("{}{:08x}.{:016x}.{}", claims(), place, nonce, backup);
+}
+
+bool StoreKeys::is_a_claim(std::string_view key) {
+  const std::string_view name = key.substr(key.rfind('/') + 1);
+  return name.find_first_not_of("0123456789abcdef") == 8 && name[8] == '.';
+}
+
+std::string StoreKeys::withdrawal_of(std::string claim) {
+  return claim.insert(claim.rfind('/') + 1, "withdrawn.");
 }
 
 std::optional<StoreKeys::Backup> StoreKeys::backup_at(std::string_view key) {

@@ -71,6 +71,10 @@ class StoreKeys {
   // It shows that this is the farm's store, and not the empty place where that should be mounted.
   std::string marker() const { return folder_ + "marker"; }
   std::string probe() const { return folder_ + "probe"; }
+  // A farm that watches the probe writes this, to show that the store takes writes.
+  std::string witness() const { return folder_ + "witness"; }
+  // It has an empty object for each revoked token, named by its digest.
+  std::string revoked() const { return folder_ + "revoked/"; }
 
   std::string blobs() const { return folder_ + "blobs/"; }
   std::string of(const StoredBlob& blob, uint64_t part = 0) const;
@@ -89,7 +93,10 @@ class StoreKeys {
   static bool is_a_backups_name(std::string_view name);
   // Each restore claims the folder. A later claim sorts before an earlier one.
   std::string claims() const { return folder_ + "claims/"; }
-  std::string claim_after(std::string_view latest, const std::string& backup) const;
+  std::string claim_after(std::string_view latest, uint64_t nonce, const std::string& backup) const;
+  static bool is_a_claim(std::string_view key);
+  // A claim is void once this object is there.
+  static std::string withdrawal_of(std::string claim);
 
   // These return nothing for any other kind of key.
   static std::optional<Part> part_at(std::string_view key);
