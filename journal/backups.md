@@ -18,4 +18,4 @@ The store has every blob, but only etcd knows which are scenes, and whose jobs a
 A restore works the same way: while etcd names a backup, whoever is elected writes its records, and serves nobody.
 
 The restored farm keeps the old one's id, and so its folder. If both ran, each would collect the other's new objects. So a restore first watches the old farm's probe, and then leaves a claim, which stops the old farm's collection if it ever returns.
-What that farm stores afterwards is still not safe, and it says so.
+[A later entry](replacing-a-farm.md) makes that safe against late calls, and stops that farm from acknowledging anything.

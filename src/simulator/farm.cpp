@@ -62,27 +62,29 @@ void Farm::start(Machine& machine) {
       timeline_, network, etcd, machine,
       [this, &machine](const std::string& line) { hear(machine, line); });
   Machine::Running& node = *machine.running;
-  const OpenStore open_store = [this, &machine, &node](const std::string& /*location*/) {
+  const OpenStore open_store =
+      [this, &machine, &node](const std::string& /*location*/) -> std::unique_ptr<ObjectStore> {
+    if (connect_to_store) return connect_to_store(machine);
     return std::make_unique<SimulatedObjectStore>(timeline_, bucket, node.process, machine.name);
   };
   if (machine.role == Machine::Role::kCoordinator) {
     node.gateway_transport.emplace(timeline_, network, node.process, machine.name + ":gateway");
     Gateway& gateway = node.gateway.emplace(node.process, *node.gateway_transport, open_store);
-    node.coordinator.emplace(
-        CoordinatorOptions{
-            .name = machine.name,
-            .url = machine.name,
-            .kernel = kKernel,
-            .limits = {.unfinished_jobs = scenario_.max_waiting_jobs,
-                       .keep_images = scenario_.has_hoarder ? Hoarder::kKeepImages : 1h},
-            .replicas = {scenario_.replica_percent / 100},
-            .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
-            .address = machine.name,
-            .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); },
-            .copies = scenario_.copies,
-            .store = store_location,
-            .open_store = open_store},
-        node.process, node.transport, node.metadata);
+    CoordinatorOptions options{
+        .name = machine.name,
+        .url = machine.name,
+        .kernel = kKernel,
+        .limits = {.unfinished_jobs = scenario_.max_waiting_jobs,
+                   .keep_images = scenario_.has_hoarder ? Hoarder::kKeepImages : 1h},
+        .replicas = {scenario_.replica_percent / 100},
+        .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
+        .address = machine.name,
+        .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); },
+        .copies = scenario_.copies,
+        .store = store_location,
+        .open_store = open_store};
+    configure(options);
+    node.coordinator.emplace(std::move(options), node.process, node.transport, node.metadata);
     return;
   }
   WorkerOptions options{machine.name,   machine.domain,           {},

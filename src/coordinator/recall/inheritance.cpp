@@ -10,7 +10,7 @@ constexpr size_t kGenerationsInARecord = 8192;
 }  // namespace
 
 Inheritance::Inheritance(LeaderContext& context, const BlobDirectory& directory,
-                         const SceneLibrary& library, const Election::Entries& entries)
+                         SceneLibrary& library, const Election::Entries& entries)
     : context_(context),
       directory_(directory),
       library_(library),
@@ -26,9 +26,9 @@ Inheritance::Inheritance(LeaderContext& context, const BlobDirectory& directory,
 bool Inheritance::knows_what_is_needed() const {
   return !context_.holds.is_changing() &&
          std::ranges::all_of(library_.scenes(), [&](const auto& entry) {
-           const HeldScene& scene = entry.second;
-           return scene.knows_its_blobs() ||
-                  !directory_.has_a_source(blob_id(scene.record().index()));
+           const BlobId index = blob_id(entry.second.record().index());
+           return entry.second.knows_its_blobs() ||
+                  (!context_.store.has(index) && directory_.holders(index).empty());
          });
 }
 
@@ -57,7 +57,7 @@ void Inheritance::review() {
 // Writes commit in order, so no order is acknowledged before these.
 void Inheritance::record() {
   context_.store.disowned.insert(found_.begin(), found_.end());
-  for (std::span rest(found_); !rest.empty();) {
+  for (std::span<const uint64_t> rest(found_); !rest.empty();) {
     const auto some = rest.first(min(rest.size(), kGenerationsInARecord));
     context_.election.write(
         {{kPrefix + std::to_string(records_++), std::string(text_of(bytes_of(some)))}}, [] {});

@@ -15,7 +15,7 @@ class Inheritance {
   // Each value has some copies' generations.
   static constexpr const char* kPrefix = "disowned/";
 
-  Inheritance(LeaderContext& context, const BlobDirectory& directory, const SceneLibrary& library,
+  Inheritance(LeaderContext& context, const BlobDirectory& directory, SceneLibrary& library,
               const Election::Entries& entries);
 
   bool is_settled() const { return is_settled_; }
@@ -28,7 +28,7 @@ class Inheritance {
 
   LeaderContext& context_;
   const BlobDirectory& directory_;
-  const SceneLibrary& library_;
+  SceneLibrary& library_;
   bool is_settled_;
   size_t records_ = 0;
   std::optional<BlobId> scanned_to_;  // Until this term's one scan of the catalog is over.

@@ -48,6 +48,23 @@ TEST_F(JobNumbersTest, OneBackupRestoredManyTimesAndANewFarmAllGiveOthers) {
   EXPECT_EQ(all.size(), 30'010);
 }
 
+// Two worlds with one seed stand for a process and its snapshot.
+TEST(JobNumbers, ALeaderThatComesBackFromASnapshotGivesOthers) {
+  std::set<uint32_t> before;
+  std::set<uint32_t> after;
+  for (const Duration time_away : {0min, 5min, 60min}) {
+    World world;
+    Candidate leader(world, "leader");
+    JobNumbers numbers(leader.process);
+    Election::Writes writes;
+    before.insert(numbers.take(writes));
+    world.hardware.wall_clock_error = time_away;
+    for (int job = 0; job < 1500; ++job) after.insert(numbers.take(writes));
+  }
+  EXPECT_EQ(before.size(), 1);
+  EXPECT_EQ(after.size(), 4500);
+}
+
 TEST_F(JobNumbersTest, ALaterLeaderKnowsWhichWereGivenAndSoWhichHaveExpired) {
   pb::FarmRecord farm;
   farm.set_next_job(4);

@@ -1,0 +1,15 @@
+# After etcd has gone back in time, one dead rack of two stops the farm
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** its test.
+
+**How it showed.** By the code, and then in the simulator: the leader waited for the two workers of the dead rack, though the other rack had a copy of every change.
+
+**Found by.** An independent tester of the coordinator.
+
+**Cause.** `Recall::awaited_keepers` asked `copies_among`, to which any two workers are apart while only one rack is up.
+
+**Fix.** It goes by the domains of all the workers that it knows.
+
+**Test.** `simulator.OldState.OneDeadRackOfTwoDoesNotStopAFarmWhoseEtcdHasGoneBack`.
+
+**Cost.** None.

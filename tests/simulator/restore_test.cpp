@@ -1,0 +1,200 @@
+#include <gmock/gmock.h>
+
+#include "coordinator/stored/record_kinds.h"
+#include "simulator/two_farms.h"
+
+namespace ferry::simulator {
+namespace {
+
+using ::testing::HasSubstr;
+
+class Restore : public TwoFarms {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(old_.renders(city_));
+    ASSERT_EQ(old_.back_up(), "");
+  }
+
+  void cut_off_the_old_coordinators() {
+    old_.gate = [](const Machine& machine, auto, auto&) {
+      return machine.role == kCoordinator ? Fate::kFails : Fate::kPasses;
+    };
+  }
+  void restore_until(const std::function<bool()>& condition) {
+    new_.ask(Site::backup_change(pb::BackupChange::RESTORE), condition);
+    ASSERT_TRUE(condition());
+  }
+  bool new_etcd_has(const std::string& key) const {
+    return new_.farm.etcd.entries().contains("/ferry/data/" + key);
+  }
+  void expect_that_only_the_old_farm_has_the_scene() {
+    old_.run_for(2min);
+    EXPECT_EQ(new_.status().scenes_size(), 0);
+    EXPECT_EQ(old_.status().store().trouble(), "");
+    EXPECT_TRUE(old_.renders(city_));
+  }
+};
+
+TEST_F(Restore, TheOldFarmsWorkersBringBackNoneOfItsLaterChanges) {
+  ASSERT_EQ(old_.remove(city_), "");
+  old_.run_for(5s);
+  old_.stop(kWorker);
+  old_.stop(kCoordinator);
+  old_.run_for(1s);
+  old_.farm.etcd.go_back_to({});
+  old_.start(kCoordinator);
+  ASSERT_EQ(old_.restore(), "");
+  old_.start(kWorker);
+  old_.run_for(1min);
+  EXPECT_EQ(old_.status().scenes_size(), 1);
+  EXPECT_EQ(old_.status().jobs_size(), 1);
+  EXPECT_TRUE(old_.renders(city_));
+}
+
+TEST_F(Restore, AReplacedFarmThatStartsAgainTakesNoOrder) {
+  old_.stop(kCoordinator);
+  ASSERT_EQ(new_.restore(), "");
+  bucket_.delay = 3s;
+  old_.start(kCoordinator);
+  EXPECT_THAT(old_.tidy(), HasSubstr("has been restored"));
+  EXPECT_THAT(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(),
+              HasSubstr("has been restored"));
+  EXPECT_FALSE(old_.renders(docks_));
+  EXPECT_EQ(objects_with("backups/"), 1);
+}
+
+TEST_F(Restore, AReplacedFarmTakesNoOrderOnceItsLinkIsBack) {
+  cut_off_the_old_coordinators();
+  ASSERT_EQ(new_.restore(), "");
+  old_.gate = nullptr;
+  EXPECT_THAT(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(),
+              HasSubstr("has been restored"));
+  old_.run_for(1min);
+  EXPECT_EQ(objects_with("backups/"), 1);
+  EXPECT_EQ(objects_with("/pins/"), 1);
+}
+
+TEST_F(Restore, AReplacedFarmWhoseWorkersAloneReachTheStoreCallsNothingStored) {
+  cut_off_the_old_coordinators();
+  ASSERT_EQ(new_.restore(), "");
+  EXPECT_FALSE(old_.renders(city_));
+  EXPECT_FALSE(old_.renders(docks_));
+  for (const pb::FarmInfo farm = old_.status(); const pb::JobInfo& job : farm.jobs())
+    EXPECT_NE(job.scene(), docks_.index->id().hex());
+}
+
+TEST_F(Restore, AReplacedFarmSendsNoDeletion) {
+  ASSERT_TRUE(old_.renders(docks_));
+  cut_off_the_old_coordinators();
+  ASSERT_EQ(old_.remove(docks_), "");
+  ASSERT_EQ(new_.restore(), "");
+  old_.gate = [](auto&, std::string_view verb, const std::string& key) {
+    if (has(key, "/claims/")) return Fate::kFails;
+    return verb == "remove" ? Fate::kIsDelayed : Fate::kPasses;
+  };
+  old_.run_for(2min);
+  EXPECT_EQ(old_.delayed.size(), 0);
+}
+
+TEST_F(Restore, DeletionsThatWereSentBeforeItTakeNothingThatIsPushedAfterIt) {
+  ASSERT_TRUE(old_.renders(docks_));
+  old_.gate = [](auto&, std::string_view verb, auto&) {
+    return verb == "remove" ? Fate::kIsDelayed : Fate::kPasses;
+  };
+  ASSERT_EQ(old_.remove(docks_), "");
+  old_.run_for(1min);
+  ASSERT_GT(old_.delayed.size(), 0);
+  old_.stop(kCoordinator);
+
+  ASSERT_EQ(new_.restore(), "");
+  new_.stop(kCoordinator);
+  new_.start(kCoordinator);
+  ASSERT_TRUE(new_.renders(docks_));
+  old_.land_delayed_calls();
+  for (const auto& region : docks_.index->regions())
+    EXPECT_TRUE(bucket_.has(Ledger::blob(region.blob)));
+
+  ASSERT_TRUE(new_.renders(city_));
+  for (const auto& region : city_.index->regions()) {
+    const auto is_of_it = [&](const auto& put) { return has(put.first, region.blob.hex()); };
+    EXPECT_EQ(std::ranges::count_if(bucket_.bytes_put, is_of_it), 1);
+  }
+  new_.stop(kCoordinator);
+  new_.start(kCoordinator);
+  new_.run_for(30s);
+  EXPECT_FALSE(new_etcd_has("disowned/0"));
+}
+
+TEST_F(Restore, IsRefusedForGoodWhileTheStoreIsFull) {
+  bucket_.is_full = true;
+  EXPECT_THAT(new_.restore(), HasSubstr("it is full"));
+  bucket_.is_full = false;
+  expect_that_only_the_old_farm_has_the_scene();
+}
+
+TEST_F(Restore, TheClaimOfOneThatWasRefusedIsVoidThoughItLandsLater) {
+  old_.stop(kCoordinator);
+  new_.gate = [](auto&, std::string_view verb, const std::string& key) {
+    return verb == "put" && has(key, "/claims/ffffffff") ? Fate::kIsDelayed : Fate::kPasses;
+  };
+  EXPECT_THAT(new_.restore(), HasSubstr("in trouble"));
+  new_.run_for(10s);
+  new_.gate = nullptr;
+  new_.land_delayed_calls();
+  old_.start(kCoordinator);
+  expect_that_only_the_old_farm_has_the_scene();
+}
+
+TEST_F(Restore, OneWhoseClientLeavesGivesTheStoreBack) {
+  old_.stop(kCoordinator);
+  restore_until([&] { return objects_with("/claims/") > 0; });
+  old_.start(kCoordinator);
+  expect_that_only_the_old_farm_has_the_scene();
+}
+
+TEST_F(Restore, MachinesThatDiedBeforeTheirClaimDoNotGoOn) {
+  old_.stop(kCoordinator);
+  restore_until([&] { return new_etcd_has("claiming") || new_etcd_has("restoring"); });
+  new_.stop(kCoordinator);
+  old_.start(kCoordinator);
+  old_.run_for(1min);
+  new_.start(kCoordinator);
+  expect_that_only_the_old_farm_has_the_scene();
+}
+
+TEST_F(Restore, MachinesThatDiedAfterTheirClaimGiveWayToALaterRestore) {
+  Site third(timeline_, bucket_);
+  old_.stop(kCoordinator);
+  restore_until([&] { return new_etcd_has("restoring"); });
+  new_.stop(kCoordinator);
+  ASSERT_EQ(third.restore(), "");
+  new_.start(kCoordinator);
+  new_.run_for(1min);
+  EXPECT_EQ(new_.status().scenes_size(), 0);
+  EXPECT_TRUE(third.renders(city_));
+}
+
+TEST_F(Restore, EndsThoughTheCoordinatorsDieAtEachStep) {
+  old_.stop(kCoordinator);
+  for (const char* key : {"claiming", "restoring", "scene-changes", "restored", "inherited"}) {
+    restore_until([&] { return new_etcd_has(key); });
+    new_.stop(kCoordinator);
+    new_.start(kCoordinator);
+  }
+  ASSERT_EQ(new_.restore(), "");
+  EXPECT_EQ(new_.status().jobs_size(), 1);
+  EXPECT_TRUE(new_.renders(city_));
+}
+
+TEST_F(Restore, EveryKindOfRecordHasItsRule) {
+  old_.stop(kCoordinator);
+  ASSERT_EQ(new_.restore(), "");
+  constexpr std::string_view kRecords = "/ferry/data/";
+  for (const Site* site : {&old_, &new_}) {
+    for (const auto& [key, value] : site->farm.etcd.entries())
+      EXPECT_TRUE(!key.starts_with(kRecords) || kind_of_record(key.substr(kRecords.size()))) << key;
+  }
+}
+
+}  // namespace
+}  // namespace ferry::simulator
