@@ -61,8 +61,9 @@ void Coordinator::lead(Election::Entries entries) {
     restorer_ = std::make_unique<Restorer>(runtime_, *election_, *store_, entries);
     return;
   }
+  const Election::Writes bar = released::extract_store_bar(options_, entries);
   released::refuse_unreleased_records(entries);
-  released::bar_the_first_release(options_, entries, *election_);
+  if (!bar.empty()) election_->write(bar, [] {});
   const auto start_over = [this](Gathering gathering) {
     gathering_ = std::make_unique<Gathering>(std::move(gathering));
     term_of_gathering_ = election_->term() + 1;

@@ -253,7 +253,7 @@ void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
   if (context_.claim.is_lost())
     return reply.fail(pb::ApiResponse::FAILED, context_.claim.describe_loss());
   if (!inheritance_.is_settled()) return reply.try_again("the restored farm is listing its store");
-  carry_out(request, context_.claim.fenced(reply));
+  carry_out(request, context_.claim.fenced(reply, request.has_push()));
 }
 
 void Leader::carry_out(const pb::ApiRequest& request, const Reply& reply) {

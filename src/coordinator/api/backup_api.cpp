@@ -86,8 +86,7 @@ void BackupApi::remove(std::vector<std::string> keys, const Reply& reply) {
   if (keys.empty()) return reply.send({});
   const std::string key = std::move(keys.back());
   keys.pop_back();
-  context_.store.link().remove(
-      key, unless_failed(reply, [=, this](const auto&) { remove(keys, reply); }));
+  context_.claim.remove(key, unless_failed(reply, [=, this](const auto&) { remove(keys, reply); }));
 }
 
 // A listing that overlaps its work may lack a backup that it has made.

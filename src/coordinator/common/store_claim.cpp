@@ -40,38 +40,59 @@ std::string StoreClaim::describe_loss() const {
 }
 
 void StoreClaim::confirm(const std::function<void(bool)>& done) {
+  waiting_.push_back(done);
+  list();
+}
+
+// Those who ask during one listing share the next, which does not wait long for one that hangs.
+void StoreClaim::list() {
   const Instant began = runtime_.now();
+  if (waiting_.empty()) return;
+  if (under_way_ > began - kCostlyPeriod)
+    return soon_.start(runtime_, kUpkeepPeriod, [this] { list(); });
+  under_way_ = began;
   if (!first_unanswered_) first_unanswered_ = began;
-  const auto hear = [this, began, done](const ObjectStore::Answer& claims) {
-    if (!claims.ok()) return done(false);
+  const auto hear = [this, began,
+                     waiting = std::exchange(waiting_, {})](const ObjectStore::Answer& claims) {
     const bool is_held = claims.entries.empty() || (!key_.empty() && key_ <= claims.entries[0].key);
-    first_unanswered_.reset();
-    if (began >= last_answered_) {
+    if (under_way_ == began) under_way_.reset();
+    if (claims.ok() && began >= last_answered_) {
+      first_unanswered_.reset();
       last_answered_ = began;
       rival_ = is_held ? "" : claims.entries[0].key;
     }
-    done(is_held);
+    for (const auto& done : waiting) done(claims.ok() && is_held && !is_lost());
+    list();
   };
   list_claims(store_.link(), store_.keys(), lifetime_.guard(hear));
+}
+
+void StoreClaim::remove(const std::string& key, const ObjectStore::Done& done) {
+  confirm([this, key, done](bool is_held) {
+    if (is_held) return store_.link().remove(key, done);
+    done({ObjectStore::Status::kUnavailable, is_lost() ? describe_loss() : "it cannot be listed"});
+  });
 }
 
 bool StoreClaim::was_held_after(Instant time) {
   if (!store_.exists()) return true;
   if (last_answered_ >= time) return !is_lost();
-  if (runtime_.now() < next_listing_) return false;
-  next_listing_ = runtime_.now() + kCallTimeout;
+  if (runtime_.now() < next_unasked_) return false;
+  next_unasked_ = runtime_.now() + kCallTimeout;
   confirm([this](bool is_held) {
-    next_listing_ = runtime_.now() + (is_held ? Duration{} : kCostlyPeriod);
+    next_unasked_ = runtime_.now() + (is_held ? Duration{} : kCostlyPeriod);
   });
   return false;
 }
 
 // No restore passes soon after this farm has reached the store, so a slow store is then waited for
 // only briefly.
-Reply StoreClaim::fenced(const Reply& reply) {
+Reply StoreClaim::fenced(const Reply& reply, bool is_a_push) {
   if (!store_.exists()) return reply;
-  return Reply(lifetime_.guard([this, reply](pb::ApiResponse response) {
-    if (response.status() != pb::ApiResponse::OK) return reply.send(std::move(response));
+  return Reply(lifetime_.guard([this, reply, is_a_push](pb::ApiResponse response) {
+    const bool is_interim = is_a_push && !response.scene().held();
+    if (response.status() != pb::ApiResponse::OK || is_interim)
+      return reply.send(std::move(response));
     const auto unsent = std::make_shared<std::optional<pb::ApiResponse>>(std::move(response));
     const auto send = [this, reply, unsent](bool /*is_held*/) {
       if (!*unsent) return;

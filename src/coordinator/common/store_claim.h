@@ -27,23 +27,30 @@ class StoreClaim {
   bool is_lost() const { return !rival_.empty(); }
   std::string describe_loss() const;
 
-  // Lists the claims now. `done` gets false if there is a later one, or the store does not say.
+  // Lists the claims afresh. `done` gets false if there is a later one, or the store does not say.
   void confirm(const std::function<void(bool is_held)>& done);
+  // Like ObjectStore::remove, but it fails unless `confirm` succeeds first.
+  void remove(const std::string& key, const ObjectStore::Done& done);
   // Whether a listing from after that time has shown no later claim. If not, it sees to another.
   bool was_held_after(Instant time);
   // Returns a reply that turns a success into a refusal if the farm has been replaced. A farm must
   // take orders while its store is down, so the success also passes if the store does not say.
-  Reply fenced(const Reply& reply);
+  Reply fenced(const Reply& reply, bool is_a_push);
 
  private:
+  void list();
+
   Runtime& runtime_;
   const StoreCatalog& store_;
   std::string key_;
   std::string rival_;
+  std::vector<std::function<void(bool)>> waiting_;  // For the next listing.
+  CoalescingTimer soon_;
   // These three are the times at which listings began.
   std::optional<Instant> last_answered_;
   std::optional<Instant> first_unanswered_;  // Since the last answer.
-  Instant next_listing_;
+  std::optional<Instant> under_way_;
+  Instant next_unasked_;
   Lifetime lifetime_;
 };
 

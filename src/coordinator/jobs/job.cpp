@@ -300,7 +300,7 @@ void Job::record_counts() {
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
   intended_.set_is_stored(done && is_stored());
-  if (done && !is_ending() && (!image_ || is_stored())) intend_ending(pb::JobRecord::DONE);
+  if (done && !is_ending() && !image_) intend_ending(pb::JobRecord::DONE);
   intended_.set_counted_at(context_.runtime.unix_seconds());
   intended_.set_least_samples(least);
   intended_.set_progress(film_->share_done(counts));

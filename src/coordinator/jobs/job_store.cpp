@@ -32,8 +32,8 @@ bool Job::is_held_up_by_the_store() const {
 
 void Job::review_stored_image() {
   if (record_.least_samples() < record_.samples() || intended_counts_) return;
-  const bool is_news = is_stored() && !(intended_.is_stored() && is_ending());
-  if (claim_check_.passes(context_.claim, context_.runtime.now(), is_news) != is_news) return;
+  const bool ends = is_stored() && !is_ending();
+  if (claim_check_.passes(context_.claim, context_.runtime.now(), ends) != ends) return;
   if (intended_.is_stored() == is_stored() && (is_ending() || !is_stored())) return;
   intended_.set_is_stored(is_stored());
   if (is_stored() && !is_ending()) intend_ending(pb::JobRecord::DONE);

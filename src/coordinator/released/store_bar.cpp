@@ -30,8 +30,7 @@ Election::Entries records() {
 
 }  // namespace
 
-void bar_the_first_release(const CoordinatorOptions& options, Election::Entries& entries,
-                           Election& election) {
+Election::Writes extract_store_bar(const CoordinatorOptions& options, Election::Entries& entries) {
   Election::Writes lacking;
   for (const auto& [key, value] : records()) {
     if (entries.erase(key) == 0) lacking[key] = value;
@@ -39,7 +38,7 @@ void bar_the_first_release(const CoordinatorOptions& options, Election::Entries&
   bool has_a_store = !options.store.empty();
   for (const auto& farm : parse_records<pb::FarmRecord>(entries, FarmState::kKey))
     has_a_store |= !farm.store().empty();
-  if (has_a_store && !lacking.empty()) election.write(std::move(lacking), [] {});
+  return has_a_store ? lacking : Election::Writes();
 }
 
 }  // namespace ferry::released

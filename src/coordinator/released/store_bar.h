@@ -8,8 +8,7 @@ namespace ferry::released {
 // later version could turn it away. A farm with a store therefore has three records on which its
 // leader exits while it loads them, before it hears any worker or client. d44ac740 sets them aside.
 //
-// This takes them out of `entries`, and writes them if the farm has a store and etcd lacks any.
-void bar_the_first_release(const CoordinatorOptions& options, Election::Entries& entries,
-                           Election& election);
+// This takes them out of `entries`, and returns those that etcd should have and lacks.
+Election::Writes extract_store_bar(const CoordinatorOptions& options, Election::Entries& entries);
 
 }  // namespace ferry::released

@@ -24,7 +24,7 @@ TEST(StoreBar, OnlyAFarmWithAStoreHasAJobThatTheFirstReleaseCannotLoad) {
   World world;
   Candidate leader(world, "leader");
   const auto lead_a_term = [&] {
-    released::bar_the_first_release(leader.options, leader.entries, leader.election);
+    leader.election.write(released::extract_store_bar(leader.options, leader.entries), [] {});
     EXPECT_EQ(leader.entries.size(), 0);
     world.run_for(1s);
     leader.election.start_over();
