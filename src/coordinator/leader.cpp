@@ -31,7 +31,7 @@ FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
   FarmState state(farm);
   if (farm.protocol() != kProtocolVersion || std::ranges::none_of(entries, needs_the_kernel))
     state.adopt_kernel(options.kernel);
-  state.raise_next_job(JobNumbers::kFirstPlace);
+  if (farm.protocol() != kProtocolVersion) state.raise_next_job(JobNumbers::kFirstPlace);
   state.set_store(choose_store(options, farm.store(), entries));
   return state;
 }
@@ -134,7 +134,8 @@ pb::Envelope Leader::bare_plan(const pb::WorkerRecord& worker) const {
 void Leader::hear(const Address& from, const pb::Heartbeat& heartbeat) {
   if (!is_loaded_) return;
   // A worker of the farm that has replaced this one may have been given the addresses of both.
-  if (context_.claim.is_lost() && heartbeat.library_mark().farm() != context_.lineage()) return;
+  const uint64_t lineage = heartbeat.library_mark().farm();
+  if (context_.claim.is_lost() && lineage != 0 && lineage != context_.lineage()) return;
   // Such a worker starts afresh when it learns whose leader this is, and joins then.
   if (is_of_another_farm(heartbeat)) return turn_away(from, heartbeat, "");
   if (is_successor(heartbeat) && !adopt_own_kernel()) return turn_away(from, heartbeat, "");
