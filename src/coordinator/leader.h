@@ -67,10 +67,11 @@ class Leader {
   Renewal renewal_{context_, library_, board_, revocations_};
   SceneShelf shelf_{context_, membership_, directory_, library_};
   StoreKeeper store_keeper_;
+  BackupMaker backup_maker_;
   Takeover takeover_;
   Drainer drainer_;
   ApiHandler api_;
-  BackupApi backups_{context_, library_, board_, store_keeper_.backups(), takeover_};
+  BackupApi backups_{context_, library_, board_, backup_maker_, takeover_};
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
 
   bool is_loaded_ = false;  // Heartbeats are ignored until all the jobs are loaded.

@@ -104,6 +104,7 @@ class Farm {
   Network network;
   MetadataCluster etcd;
   Bucket bucket;
+  Bucket moved_bucket;         // At the location "moved".
   std::string store_location;  // What coordinators are given when they start.
   // If it is set, a machine's way to the store is this one, so that two farms can share a bucket.
   std::function<std::unique_ptr<ObjectStore>(Machine&)> connect_to_store;

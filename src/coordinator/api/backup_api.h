@@ -1,7 +1,6 @@
 #pragma once
 
-#include "coordinator/board/job_board.h"
-#include "coordinator/stored/backup_maker.h"
+#include "coordinator/backup/backup_maker.h"
 #include "coordinator/stored/takeover.h"
 
 namespace ferry {
@@ -19,9 +18,9 @@ class BackupApi {
   using Entries = std::vector<ObjectStore::Entry>;
 
   void dispatch(const pb::ApiRequest& request, const Entries& backups, const Reply& reply);
-  void make(const std::string& name);
-  void remove(std::vector<std::string> keys, const Reply& reply);
-  void require_an_idle_maker() const;
+  void remove(const std::string& name, const std::vector<StoreKeys::Backup>& own,
+              const Reply& reply);
+  void delete_objects(std::vector<std::string> keys, const Reply& reply);
   void require_an_empty_farm() const;
   void list(const std::string& prefix, Entries entries, const Reply& reply,
             const std::function<void(const Entries&)>& then);

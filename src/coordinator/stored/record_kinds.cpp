@@ -15,6 +15,8 @@ constexpr RecordKind kKinds[] = {
     {"shots/", true, false},
     // What is known of the objects in the folder.
     {"condemned", true, false},
+    {"doubted", true, false},
+    {"discarded-backups", true, false},
     {"disowned/", true, false},
     // What either farm has done for good.
     {"revoked/", true, true},

@@ -16,6 +16,7 @@ Restorer::Restorer(Runtime& runtime, Election& election, StoreLink& store,
       claim_(old_.contains(kClaimKey) ? old_.at(kClaimKey) : "") {
   empty_farm_.ParseFromString(old_.at(FarmState::kKey));
   store.open(empty_farm_.store());
+  store.set_farm(empty_farm_.id());
   check_claim();
 }
 
@@ -55,12 +56,13 @@ void Restorer::add_revocations() {
 void Restorer::finish() {
   pb::FarmRecord farm;
   farm.ParseFromString(new_[FarmState::kKey]);
-  if (farm.store() != empty_farm_.store()) leave_store(farm.store(), {}, election_);
-  farm.set_store(empty_farm_.store());
+  farm.set_store_number(farm.store_number() + 1);  // The same location may now have a copy.
   farm.clear_has_gone_back();
   farm.clear_lacks_keepers();
+  FarmState state(farm);
+  state.set_store(empty_farm_.store());
   runtime_.info("restoring {} records from {}", new_.size(), old_.at(kKey));
-  replace_records({{FarmState::kKey, farm.SerializeAsString()},
+  replace_records({{FarmState::kKey, state.serialized()},
                    {StoreClaim::kKey, claim_},
                    {kClaimKey, std::nullopt}});
 }

@@ -10,10 +10,11 @@ namespace ferry {
 // Tells etcd which location this coordinator was given, and goes on trying until it has.
 void announce_store(const CoordinatorOptions& options, Runtime& runtime, Metadata& metadata);
 
-std::string choose_store(const CoordinatorOptions& options, const std::string& present,
+std::string choose_store(const CoordinatorOptions& options, const pb::FarmRecord& farm,
                          const Election::Entries& entries);
 
-// Call it in the same callback that writes the farm's new location, and before that.
+// Forgets who was given a location, once the move away from it, which this callback writes, is
+// made.
 void leave_store(const std::string& location, const Election::Entries& entries, Election& election);
 
 }  // namespace ferry

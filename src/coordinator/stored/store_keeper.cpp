@@ -17,7 +17,7 @@ StoreKeeper::StoreKeeper(LeaderContext& context, const Membership& membership,
       membership_(membership),
       collector_(context, entries),
       filler_(context, membership, directory, collector_),
-      backups_(context, entries) {
+      inspector_(context, entries) {
   for (const auto& farm : parse_records<pb::FarmRecord>(entries, FarmState::kKey)) {
     if (farm.store_is_marked() && farm.store() != context.farm.store())
       leave_store(farm.store(), entries, context.election);
@@ -63,10 +63,10 @@ void StoreKeeper::review() {
   review_trouble();
   if (!context_.farm.store_is_marked()) return;
   filler_.review();
+  inspector_.review();
   if (!collector_.is_busy()) lister_.review();
   if (lister_.is_busy()) return;
-  backups_.review();
-  if (backups_.under_way().empty() && !context_.claim.is_lost()) collector_.review();
+  if (!context_.store.is_backing_up && !context_.claim.is_lost()) collector_.review();
 }
 
 void StoreKeeper::review_trouble() {
