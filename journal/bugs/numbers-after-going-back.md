@@ -8,7 +8,7 @@
 
 **Cause.** The farm's `next_job` counted places from 1, far below the numbers that were given.
 
-**Fix.** Places start at 1,000,000,000, above every run. 289be607 numbers its jobs from there.
+**Fix.** An upgrade raises the places to 1,000,000,000, above every run. 289be607 numbers its jobs from there.
 
 **Test.** `simulator.OldState.TheFirstReleaseWouldGoOnFromAboveAllTheNumbersThatWereGiven`.
 

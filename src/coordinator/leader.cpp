@@ -31,7 +31,8 @@ FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
   FarmState state(farm);
   if (farm.protocol() != kProtocolVersion || std::ranges::none_of(entries, needs_the_kernel))
     state.adopt_kernel(options.kernel);
-  if (farm.protocol() != kProtocolVersion) state.raise_next_job(JobNumbers::kFirstPlace);
+  const bool is_upgraded = entries.contains(FarmState::kKey) && farm.protocol() != kProtocolVersion;
+  if (is_upgraded) state.raise_next_job(JobNumbers::kFirstPlace);
   state.set_store(choose_store(options, farm, entries));
   return state;
 }
@@ -82,6 +83,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       directory_(context_, membership_),
       blob_gc_(context_, membership_, directory_,
                [this](const BlobId& id) { return board_.is_in_use(id); }),
+      rollbacks_(context_, entries),
       library_(context_, membership_, directory_, entries),
       board_(context_, membership_, directory_, library_, entries, [this] { review_jobs_soon(); }),
       revocations_(context_, entries),

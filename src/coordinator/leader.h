@@ -59,7 +59,7 @@ class Leader {
   BlobDirectory directory_;
   BlobGc blob_gc_;
   BlobCopier blob_copier_{context_, membership_, directory_};
-  RollbackDetector rollbacks_{context_};
+  RollbackDetector rollbacks_;
   SceneLibrary library_;
   JobBoard board_;
   Revocations revocations_;

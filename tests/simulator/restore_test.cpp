@@ -186,6 +186,35 @@ TEST_F(Restore, EndsThoughTheCoordinatorsDieAtEachStep) {
   EXPECT_TRUE(new_.renders(city_));
 }
 
+TEST_F(Restore, TheNewFarmForgetsAWorkerThatDies) {
+  old_.stop(kCoordinator);
+  ASSERT_EQ(new_.restore(), "");
+  new_.run_for(20s);
+  ASSERT_EQ(new_.status().workers_size(), 4);
+  new_.farm.lose(*new_.farm.remaining(kWorker).back());
+  new_.run_for(11min);
+  EXPECT_EQ(new_.status().workers_size(), 3);
+}
+
+// The one bucket stands for a mirror, of which the old farm learns only as it moves there.
+TEST_F(Restore, ARehearsalOnAMirrorCountsOnlyUntilThatIsRefreshed) {
+  old_.stop(kCoordinator);
+  const auto original = bucket_.objects();
+  ASSERT_EQ(new_.restore(), "");
+  new_.run_for(1s);
+  new_.stop(kCoordinator);
+  old_.farm.store_location = "mirror";
+  old_.start(kCoordinator);
+  old_.run_for(1min);
+  EXPECT_THAT(old_.tidy(), HasSubstr("has been restored"));
+
+  for (const auto& [key, bytes] : original) bucket_.put(key, bytes);
+  old_.run_for(30s);
+  EXPECT_EQ(old_.tidy(), "");
+  new_.start(kCoordinator);
+  EXPECT_THAT(new_.tidy(), HasSubstr("withdrawn"));
+}
+
 TEST_F(Restore, EveryKindOfRecordHasItsRule) {
   old_.stop(kCoordinator);
   ASSERT_EQ(new_.restore(), "");

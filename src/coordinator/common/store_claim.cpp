@@ -1,6 +1,31 @@
 #include "coordinator/common/store_claim.h"
 
 namespace ferry {
+namespace {
+
+using Entries = std::vector<ObjectStore::Entry>;
+
+bool is_withdrawn(const std::string& claim, const Entries& listing) {
+  return std::ranges::binary_search(listing, StoreKeys::withdrawal_of(claim), {},
+                                    &ObjectStore::Entry::key);
+}
+
+// A file browser may have left files of its own there.
+Entries standing_claims(const Entries& listing) {
+  Entries claims = listing;
+  std::erase_if(claims, [&](const ObjectStore::Entry& entry) {
+    return !StoreKeys::is_a_claim(entry.key) || is_withdrawn(entry.key, listing);
+  });
+  return claims;
+}
+
+std::string rival_of(const std::string& own, const Entries& listing) {
+  if (is_withdrawn(own, listing)) return StoreKeys::withdrawal_of(own);
+  const Entries claims = standing_claims(listing);
+  return claims.empty() || (!own.empty() && own <= claims[0].key) ? "" : claims[0].key;
+}
+
+}  // namespace
 
 void list_all(ObjectStore& store, const std::string& prefix, const ObjectStore::Done& done,
               std::vector<ObjectStore::Entry> so_far) {
@@ -13,15 +38,9 @@ void list_all(ObjectStore& store, const std::string& prefix, const ObjectStore::
   store.list(prefix, after, std::move(take));
 }
 
-// A file browser may have left files of its own there.
 void list_claims(ObjectStore& store, const StoreKeys& keys, const ObjectStore::Done& done) {
   list_all(store, keys.claims(), [done](ObjectStore::Answer answer) {
-    const std::vector<ObjectStore::Entry> all = answer.entries;
-    std::erase_if(answer.entries, [&](const ObjectStore::Entry& entry) {
-      return !StoreKeys::is_a_claim(entry.key) ||
-             std::ranges::binary_search(all, StoreKeys::withdrawal_of(entry.key), {},
-                                        &ObjectStore::Entry::key);
-    });
+    answer.entries = standing_claims(answer.entries);
     done(std::move(answer));
   });
 }
@@ -54,17 +73,17 @@ void StoreClaim::list() {
   if (!first_unanswered_) first_unanswered_ = began;
   const auto hear = [this, began,
                      waiting = std::exchange(waiting_, {})](const ObjectStore::Answer& claims) {
-    const bool is_held = claims.entries.empty() || (!key_.empty() && key_ <= claims.entries[0].key);
+    const std::string rival = rival_of(key_, claims.entries);
     if (under_way_ == began) under_way_.reset();
     if (claims.ok() && began >= last_answered_) {
       first_unanswered_.reset();
       last_answered_ = began;
-      rival_ = is_held ? "" : claims.entries[0].key;
+      rival_ = rival;
     }
-    for (const auto& done : waiting) done(claims.ok() && is_held && !is_lost());
+    for (const auto& done : waiting) done(claims.ok() && rival.empty() && !is_lost());
     list();
   };
-  list_claims(store_.link(), store_.keys(), lifetime_.guard(hear));
+  list_all(store_.link(), store_.keys().claims(), lifetime_.guard(hear));
 }
 
 void StoreClaim::remove(const std::string& key, const ObjectStore::Done& done) {

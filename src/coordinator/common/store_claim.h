@@ -23,8 +23,9 @@ class StoreClaim {
   StoreClaim(Runtime& runtime, const StoreCatalog& store, const Election::Entries& entries = {});
 
   const std::string& key() const { return key_; }
-  // Whether the last listing showed a later claim.
+  // Whether the last listing showed a later claim, or that the farm's own is withdrawn.
   bool is_lost() const { return !rival_.empty(); }
+  const std::string& rival() const { return rival_; }
   std::string describe_loss() const;
 
   // Lists the claims afresh. `done` gets false if there is a later one, or the store does not say.

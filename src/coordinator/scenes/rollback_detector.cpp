@@ -1,5 +1,7 @@
 #include "coordinator/scenes/rollback_detector.h"
 
+#include "coordinator/stored/restorer.h"
+
 namespace ferry {
 namespace {
 
@@ -7,9 +9,16 @@ constexpr uint32_t kMaxForgottenJobs = 1 << 20;
 
 }  // namespace
 
+RollbackDetector::RollbackDetector(LeaderContext& context, const Election::Entries& entries)
+    : context_(context) {
+  if (const auto entry = entries.find(Restorer::kFoundedAsKey); entry != entries.end())
+    founded_as_ = number_in<uint64_t>(entry->second);
+}
+
 void RollbackDetector::hear(const pb::Heartbeat& heartbeat) {
   FarmState& farm = context_.farm;
   const pb::LibraryMark& mark = heartbeat.library_mark();
+  if (founded_as_ != 0 && mark.farm() == founded_as_) return;
   const bool is_ours = mark.farm() == context_.lineage();
   const uint32_t marked_job = is_ours ? mark.next_job() : 0;
   // Even a farm that had no scene may have been keeping those of another.

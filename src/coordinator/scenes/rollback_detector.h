@@ -10,7 +10,7 @@ namespace ferry {
 // another farm's, sets FarmState::has_forgotten_scenes until the strays have had their time.
 class RollbackDetector {
  public:
-  explicit RollbackDetector(LeaderContext& context) : context_(context) {}
+  explicit RollbackDetector(LeaderContext& context, const Election::Entries& entries = {});
 
   void hear(const pb::Heartbeat& heartbeat);
   void review();
@@ -20,6 +20,7 @@ class RollbackDetector {
   void save();
 
   LeaderContext& context_;
+  uint64_t founded_as_ = 0;  // As under Restorer::kFoundedAsKey.
   Instant last_sign_ = context_.runtime.now();
   Instant last_marked_;
   bool is_confirming_ = false;

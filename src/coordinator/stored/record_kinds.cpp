@@ -26,12 +26,14 @@ constexpr RecordKind kKinds[] = {
     {"history", false, false},
     {"stamps/", false, false},
     {"backing-up", false, false},
+    {"arriving", false, false},
     {"inherited", false, false},
     // What is about the new farm's coordinators, and what the Restorer writes last.
     {"stores/", false, true},
     {"farm", false, true},
     {"claiming", false, true},
     {"restoring", false, true},
+    {"founded-as", false, true},
     {"restored", false, true},
 };
 

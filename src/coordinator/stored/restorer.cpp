@@ -59,11 +59,14 @@ void Restorer::finish() {
   farm.set_store_number(farm.store_number() + 1);  // The same location may now have a copy.
   farm.clear_has_gone_back();
   farm.clear_lacks_keepers();
+  farm.set_has_forgotten_scenes(empty_farm_.has_forgotten_scenes());
+  farm.set_keeps_foreign_images(empty_farm_.keeps_foreign_images());
   FarmState state(farm);
   state.set_store(empty_farm_.store());
   runtime_.info("restoring {} records from {}", new_.size(), old_.at(kKey));
   replace_records({{FarmState::kKey, state.serialized()},
                    {StoreClaim::kKey, claim_},
+                   {kFoundedAsKey, std::to_string(empty_farm_.id())},
                    {kClaimKey, std::nullopt}});
 }
 

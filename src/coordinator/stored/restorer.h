@@ -16,6 +16,8 @@ class Restorer {
   static constexpr const char* kKey = "restoring";  // Its value is the backup's key.
   // Its value is the key of a claim that may be in the store, and that no restore has made good.
   static constexpr const char* kClaimKey = "claiming";
+  // Its value is the id of the empty farm that was restored into, whose marks its workers may have.
+  static constexpr const char* kFoundedAsKey = "founded-as";
 
   Restorer(Runtime& runtime, Election& election, StoreLink& store, Election::Entries entries);
 

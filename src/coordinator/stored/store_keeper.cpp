@@ -17,10 +17,12 @@ StoreKeeper::StoreKeeper(LeaderContext& context, const Membership& membership,
       membership_(membership),
       collector_(context, entries),
       filler_(context, membership, directory, collector_),
-      inspector_(context, entries) {
+      inspector_(context, entries),
+      probe_(context, entries) {
   for (const auto& farm : parse_records<pb::FarmRecord>(entries, FarmState::kKey)) {
-    if (farm.store_is_marked() && farm.store() != context.farm.store())
-      leave_store(farm.store(), entries, context.election);
+    if (farm.store().empty() || farm.store() == context.farm.store()) continue;
+    leave_store(farm.store(), entries, context.election);
+    probe_.note_move();
   }
   if (context.store.exists()) mark();
 }
@@ -28,8 +30,7 @@ StoreKeeper::StoreKeeper(LeaderContext& context, const Membership& membership,
 void StoreKeeper::mark() {
   if (context_.farm.store_is_marked()) {
     lister_.review();
-    lifetime_.every(context_.runtime, kUpkeepPeriod, [this] { probe(); });
-    return probe();
+    return probe_.start();
   }
   const auto hear = [this](const ObjectStore::Answer& answer) {
     const Runtime::Task again = lifetime_.guard([this] { mark(); });
@@ -39,21 +40,6 @@ void StoreKeeper::mark() {
   };
   context_.store.link().put(context_.store.keys().marker(),
                             shared_bytes("This folder is a Ferry farm's.\n"),
-                            lifetime_.guard(hear));
-}
-
-// So that an operator hears of trouble before an artist does, and a restore sees that the farm
-// runs. A call that hangs therefore does not hold up the next.
-void StoreKeeper::probe() {
-  if (context_.runtime.now() < next_probe_) return;
-  next_probe_ = context_.runtime.now() + kRepairDelay;
-  const auto hear = [this](const ObjectStore::Answer& answer) {
-    if (!answer.ok()) next_probe_ = std::min(next_probe_, context_.runtime.now() + kCostlyPeriod);
-  };
-  context_.claim.confirm([](bool) {});
-  if (context_.claim.is_lost()) return;
-  context_.store.link().put(context_.store.keys().probe(),
-                            shared_bytes(std::to_string(context_.runtime.random())),
                             lifetime_.guard(hear));
 }
 

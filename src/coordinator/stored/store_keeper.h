@@ -4,6 +4,7 @@
 #include "coordinator/stored/store_filler.h"
 #include "coordinator/stored/store_inspector.h"
 #include "coordinator/stored/store_lister.h"
+#include "coordinator/stored/store_probe.h"
 
 namespace ferry {
 
@@ -18,7 +19,6 @@ class StoreKeeper {
 
  private:
   void mark();
-  void probe();
   void review_trouble();
 
   LeaderContext& context_;
@@ -27,7 +27,7 @@ class StoreKeeper {
   StoreLister lister_{context_, collector_};
   StoreFiller filler_;
   StoreInspector inspector_;
-  Instant next_probe_;
+  StoreProbe probe_;
   Lifetime lifetime_;
 };
 

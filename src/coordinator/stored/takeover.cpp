@@ -2,14 +2,13 @@
 
 #include "coordinator/stored/restorer.h"
 #include "coordinator/stored/snapshot.h"
+#include "coordinator/stored/store_probe.h"
 
 namespace ferry {
 namespace {
 
-// A farm that runs rewrites its probe twice in this time.
-constexpr Duration kTimeToWatch = 5 * kRepairDelay / 2;
 // A client that has not asked for this long has left.
-constexpr Duration kMostPause = 2 * kTimeToWatch;
+constexpr Duration kMostPause = 2 * StoreProbe::kTimeToWatch;
 constexpr int kMostFailures = 3;
 
 std::exception_ptr for_now(const std::string& why) {
@@ -90,7 +89,7 @@ void Takeover::watch() {
                   answer.error));
     }
     if (!answer.ok()) attempt.quiet = {};
-    if (attempt.quiet >= kTimeToWatch) {
+    if (attempt.quiet >= StoreProbe::kTimeToWatch) {
       attempt.stage = Attempt::Stage::kWatched;
       return;
     }

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "coordinator/common/context.h"
+
+namespace ferry {
+
+// Keeps rewriting the farm's probe and listing the claims, so that an operator hears of trouble
+// before an artist does, and a restore sees that the farm runs.
+//
+// A location that the farm moves to may have the claim of a restore that was rehearsed there. That
+// is withdrawn if the probe beside it is this farm's own, and stays the same: the farm's objects
+// have then been copied over those of the other, which no longer runs.
+class StoreProbe {
+ public:
+  // It is there from a move until the farm has found the new location its own.
+  static constexpr const char* kKey = "arriving";
+  // A farm that runs rewrites its probe twice in this time.
+  static constexpr Duration kTimeToWatch = 5 * kRepairDelay / 2;
+
+  StoreProbe(LeaderContext& context, const Election::Entries& entries)
+      : context_(context), is_arriving_(entries.contains(kKey)) {}
+
+  void note_move();
+  // Call it once the store is marked.
+  void start();
+
+ private:
+  void review();
+  void write();
+  void look_at_the_other();
+  std::string signature() const { return fmt::format("{:016x} ", context_.lineage()); }
+
+  LeaderContext& context_;
+  bool is_arriving_;
+  std::optional<Instant> own_since_;  // While a claim is in the way of its arrival.
+  Instant next_review_;
+  Lifetime lifetime_;
+};
+
+}  // namespace ferry
