@@ -223,6 +223,14 @@ FarmRecord start_local_farm(const fs::path& folder, const FarmChanges& changes) 
   const fs::path dir = fs::canonical(folder);
   const File lock = lock_farm(dir);
   FarmRecord farm = FarmRecord::read(dir).value_or(FarmRecord{dir});
+  const std::string& store = farm.settings.store;
+  if (farm.dir != dir && !store.empty() && changes.store.value_or(store) == store &&
+      FarmRecord::read(farm.dir).value_or(FarmRecord{}).settings.store == store) {
+    throw BadInput(
+        "{} is a copy of the farm in {}, and each would delete from {} what the other needs; give "
+        "this one a copy of that store with --store, or remove the other farm",
+        dir.string(), farm.dir, store);
+  }
   farm.settings = changed(farm.settings, changes);
   if (changes.store && changes.store->starts_with('/')) fs::create_directories(*changes.store);
   stop_processes(farm, dir);
