@@ -66,9 +66,8 @@ void DiscardedBackups::sweep_folder(const std::string& folder, const std::string
       sweep_folder(folder, key, done);
     };
     // Until etcd has the record, another leader could finish the backup.
-    context_.election.confirm([this, go_on, key = found->key] {
-      context_.store.link().remove(key, lifetime_.guard(go_on));
-    });
+    context_.election.confirm(
+        [this, go_on, key = found->key] { context_.claim.remove(key, lifetime_.guard(go_on)); });
   };
   context_.store.link().list(folder, after, lifetime_.guard(take));
 }

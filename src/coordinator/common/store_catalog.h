@@ -88,9 +88,9 @@ class StoreCatalog {
   uint64_t blobs() const { return blobs_; }
   uint64_t blob_bytes() const { return blob_bytes_; }
 
-  std::string trouble;      // For people: what goes wrong between some node and the store.
-  bool is_failing = false;  // Whether that is so for the leader, or for most workers.
-  std::string claim;        // The key of the farm's own, if it has been restored.
+  std::string trouble;          // For people: what goes wrong between some node and the store.
+  bool is_failing = false;      // Whether that is so for the leader, or for most workers.
+  std::set<uint64_t> disowned;  // The generations that a replaced farm may yet delete.
   std::set<BlobId> wanted;
   // Whether the leader cannot see what it has. It may be gone for good, so it is no safe copy.
   bool is_out_of_reach = false;
