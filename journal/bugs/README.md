@@ -12,6 +12,29 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [Workers that no coordinator could reach deposed every leader](unreachable-newcomers-depose-leaders.md): `coordinator/unreachable_newcomers_depose_leaders`
+- [With `--copies 3`, jobs and counts were acknowledged on two disks](third-copy-follows-the-acknowledgement.md)
+- [systemd killed a worker 90 s into a longer notice](systemd-cuts-notice-short.md): `specs/systemd-cuts-notice-short`
+- [A standby with a former `--store` moves the farm back when it is elected](standby-moves-the-store-back.md)
+- [A job failed for want of its sky while the store could not be listed](sky-lost-in-an-outage.md)
+- [A folder that was unmounted and mounted again within one call deceived the farm](share-flaps-within-a-call.md)
+- [Workers with notice did not wait for a last one that was restarted by SIGTERM](restart-by-sigterm-loses-regions.md): `known/restart_by_sigterm_loses_regions`
+- [An election or a restarting worker held up every handover and repair of images](reports-hold-up-handovers.md)
+- [A replaced farm deletes the new farm's backups](replaced-farm-removes-backups.md): `test-operator/replaced_farm_removes_the_backup`
+- [A farm that has been replaced acknowledges pushes and images, which the new one collects](replaced-farm-acknowledges-work.md): `known/replaced_farm_acknowledges_work`
+- [After a restore, a worker of the old farm undoes what the new one has acknowledged](old-worker-undoes-push-after-restore.md): `operator/old_worker_undoes_push_after_restore`
+- [A worker with notice left early if it was cut off, hung or without a leader](notice-is-given-up-early.md)
+- [Workers with notice handed over 192 images at most](notice-abandons-kept-images.md): `coordinator/notice_abandons_kept_images`
+- [A backup whose pin was lost stayed listed, and the farm deleted its data](lost-pin-lets-a-backup-be-collected.md): `test-operator/lost_pin_lets_a_backup_be_collected`
+- [Images that waited to be traced again kept others from being repaired](lost-images-take-the-repair-places.md)
+- [A lone heir was not given the recorded states of a running frame](lone-heir-gets-no-recorded-tiles.md): `coordinator/lone_heir_gets_no_recorded_tiles`
+- [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md): `durability/late_deletion_takes_a_backup`
+- [With a store, a transient job's large shot was lost with its workers](large-transient-shot-is-not-stored.md)
+- [A worker that joined in mid-frame spread tiles over pairs that were not neighbours](joining-worker-spreads-copies.md): `coordinator/joining_worker_spreads_copies`
+- [Drains and repairs relied on a store that the farm knew to be gone](drain-trusts-a-store-that-is-gone.md): `test-operator/drain_after_the_store_is_lost`, `test-operator/drain_trusts_a_store_that_is_gone`
+- [An old farm that was cut off from the store deletes the restored farm's scene](cut-off-farm-deletes-after-restore.md): `durability/cut_off_farm_deletes_after_restore`
+- [What a copy of a local farm removes is lost to the original](copied-farm-empties-the-store.md): `test-operator/copied_farm_empties_the_store`
+- [A backup exited 0 while the store lacked part of an image or of a scene](backup-lacks-what-its-records-need.md): `operator/backup_lacks_finished_image`, `operator/backup_misses_lost_object`
 - [On a wrong or empty etcd, removing one scene destroyed the real farm's others](wrong-etcd-deletes-shared-blobs.md): `operator/wrong_etcd_deletes_shared_blobs`
 - [`--supersede` cancelled the frame of another file of the same name](supersede-cancels-another-source.md): `client/supersede_cancels_another_shot`
 - [Nodes deleted a user's files in `--data-dir`](nodes-delete-a-users-files.md): `operator/nodes_delete_a_users_files`
@@ -61,6 +84,15 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [A store that was not mounted was said to have no backups](unmounted-store-has-no-backups.md): `operator/unmounted_store_has_no_backups`, `specs/s3-listing-404-is-no-trouble`
+- [A leader that comes back from a snapshot of its machine gives job numbers twice](snapshot-repeats-job-numbers.md)
+- [A backup that had exited 75 was made later, and pinned the store](refused-backup-is-made-later.md)
+- [The push that should mend the store left most lost blobs lost](push-leaves-lost-objects.md): `operator/push_leaves_lost_objects`
+- [After a move, a job was done with tiles that only the former store had](packs-in-the-former-store.md): `operator/moved_store_lacks_done_image`
+- [One pack was taken for a whole image](one-pack-taken-for-an-image.md): `operator/moved_store_keeps_part_of_image`
+- [After going back, 289be607 may give an expired job's number again](numbers-after-going-back.md)
+- [A moment of wrong bytes was taken for a loss, and lasting damage was forgotten](moment-of-wrong-bytes.md): `specs/nfs-cached-absence-loses-image`, `test-core/brief_wrong_bytes_hide_a_stored_image`
+- [After a move, the former store's word stood](former-stores-word.md)
 - [`link/../x` was taken for another file](dots-after-a-link.md): `client/dots_after_a_link_read_another_file`
 - [`ferry bake a.usda b.usda` gave the second file the first's bindings](two-stages-swap-materials.md): `render/bake_of_two_stages_swaps_materials`
 - [Commands around the store said or did the wrong thing](store-commands-that-misled.md)
@@ -249,6 +281,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: security
 
+- [A coordinator that has just started serves a revoked token](revoked-token-passes-at-start.md): `coordinator/revoked_token_passes_at_start`
+- [A restore, or an etcd that goes back in time, revives revoked tokens](restore-revives-revoked-token.md): `coordinator/restore_revives_revoked_token`
 - [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md): `coordinator/unfinished_submits_swell_leader`
 - [An artist could take more than their share of the disks in three ways](artists-share-has-gaps.md)
 - [One artist could fill small disks for good through the cache of summaries](bake-cache-fills-disks.md)
@@ -265,6 +299,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: crashes
 
+- [A peer's split samples could stop a keeper](split-samples-pass-the-range.md)
+- [A job's damaged counts could stop each leader in turn](short-counts-stop-every-leader.md)
+- [Sound OpenVDB files were refused, or ran the client out of memory](openvdb-log-lands-in-the-pipe.md): `specs/vdb-from-openvdb-13`, `specs/vdb-two-grids-of-one-name`, `specs/vdb-shared-tree-called-damaged`
+- [Looking at the layer `motion` killed workers and coordinators](motion-layer-kills-nodes.md): `pages/motion_layer_kills_nodes`
+- [A network with many lookups killed workers that have many threads](many-lookups-kill-workers.md): `worker/many_lookups_kill_workers`
+- [A frame with 64 path layers killed small workers](many-layers-kill-small-workers.md): `worker/many_layers_kill_small_workers`
+- [A ray that had hit a light which the shot lacks killed a worker](forged-light-hit-kills-worker.md): `known/forged_light_hit_kills_worker`
+- [An exception that was no `Error` ended the node](any-exception-ends-a-node.md)
 - [A command could crash as it exited, after it had succeeded](crash-at-exit.md)
 - [A node could crash as it detached a short thread](detached-thread-race.md)
 - [A worker read an index that it had no room for, and returned free memory too late](index-read-past-the-cap.md)
@@ -289,6 +331,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: hangs
 
+- [A frame that lacked texture pages stopped every other frame](parked-hits-stop-other-frames.md): `worker/parked_hits_stop_other_frames`
+- [After etcd has gone back in time, one dead rack of two stops the farm](one-rack-stops-a-recall.md)
 - [A backup kept a full store full](backup-keeps-a-full-store-full.md)
 - [A large network took minutes to read](large-networks-read-slowly.md)
 - [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
@@ -360,6 +404,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [Two types were both `ferry::Rank`](two-types-named-rank.md)
+- [A new leader gave a worker's name to its twin](twin-takes-a-name-at-an-election.md)
+- [Large shots took more memory than was set aside](shots-take-more-than-is-set-aside.md)
+- [With rotating backups, nothing ever left the store](rotated-backups-keep-everything.md): `operator/rotated_backups_keep_everything`
+- [A restored farm never forgets a dead worker](restored-farm-forgets-no-worker.md): `test-operator/restored_farm_forgets_no_worker`
+- [A farm that moves to a mirror on which a restore was rehearsed takes itself for replaced](rehearsal-poisons-the-mirror.md): `test-operator/drill_claim_poisons_the_copy`
+- [With a full store, `restore` exits 75 and later replaces a farm that runs](refused-restore-goes-on.md): `durability/full_store_lets_restore_replace_a_live_farm`
+- [Going back to 289be607 loses a farm's scenes and images once it has used a store](going-back-with-a-store.md): `operator/going_back_with_a_store`
 - [The manual's renewal of the certificate stopped coordinators that have `--etcd-user`](renewal-stops-etcd-user.md): `operator/renewal_stops_coordinators_with_etcd_user`
 - [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
 - [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)

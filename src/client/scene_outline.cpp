@@ -26,12 +26,12 @@ std::optional<SceneOutline> SceneOutline::look_up(FarmClient& farm, const std::s
   return outline;
 }
 
-void SceneOutline::check(const Shot& shot, const std::string& source) const {
-  check_film_range(shot, source);
+void SceneOutline::check(const Shot& shot, const std::string& place) const {
+  check_film_range(shot, place);
   try {
     check_names(shot, names);
   } catch (const BadInput& error) {
-    throw BadInput("{}: {}", source, error.what());
+    throw BadInput("{}: {}", place, error.what());
   }
 }
 

@@ -16,7 +16,7 @@ struct SceneOutline {
 
   // Throws BadInput if the shot overrides a material that the scene lacks, or has a pattern
   // that cannot be matched to its objects, or a light that is too bright for the film.
-  void check(const Shot& shot, const std::string& source) const;
+  void check(const Shot& shot, const std::string& place) const;
 
   std::string id;
   std::vector<NamedShot> shots;
