@@ -57,13 +57,6 @@ class RefusedForNow(Error):
         self.retry_after = retry_after
 
 
-def _laid_over(old, new):
-    """Objects are merged key by key, at every depth. Anything else replaces what was there."""
-    if not (isinstance(old, dict) and isinstance(new, dict)):
-        return new
-    return old | {key: _laid_over(old.get(key), value) for key, value in new.items()}
-
-
 def _error_from(refusal):
     message, status = refusal.get("message", ""), refusal["status"]
     if status in ("REFUSED_FOR_NOW", "CONFLICT"):
@@ -110,8 +103,8 @@ class Farm:
         """Returns the Job, once it is acknowledged.
 
         `scene` is the name or id of one that the farm holds, and `shot` the name of one of its
-        shots, by default the first. `changes` is laid over that as a shot file is (docs/shots.md),
-        but can bring no new image, and has no frames: `ferry submit` does those. `order` may have:
+        shots, by default the first. The farm lays `changes` over that as a shot file (docs/shots.md).
+        It can bring no new image, and is at its first keys: `ferry submit` does more. `order` may have:
 
         key            Submits with the same key are one job, so a script may safely be run again.
         artist         By default the user's name. With a token, it is always the token's.
@@ -120,12 +113,13 @@ class Farm:
         wait_for_room  For how many seconds to go on asking a full farm.
         """
         held = self._scene_to_submit(scene, may_be_a_retry=bool(order.get("key")))
-        shots = {named["name"]: named["json"] for named in held["shots"]}
-        name = shot or next(iter(shots), None)
-        if name not in shots:
+        shots = [named["name"] for named in held["shots"]]
+        if not shots:
+            raise RefusedForNow(f"the farm cannot read scene '{scene}' for now")
+        changes = {"base": shot or shots[0]} | (changes or {})
+        if (name := changes["base"]) not in shots:
             raise BadInput(f"{scene} has no shot {name}; it has {', '.join(shots)}", "BAD_INPUT")
-        text = json.dumps(_laid_over(json.loads(shots[name]), changes or {}), sort_keys=True)
-        frame = {"scene": held["id"], "shot": text, "shot_name": name}
+        frame = {"scene": held["id"], "shot": json.dumps(changes), "shot_name": name}
         if scene != held["id"]:
             frame["scene_name"] = held["name"]
         return self._order(frame, **order)

@@ -9,6 +9,8 @@ the output's folder where this machine does.
 
 import argparse
 import getpass
+import hashlib
+import json
 import os
 import pathlib
 import re
@@ -18,12 +20,22 @@ import ferry
 
 TASK = pathlib.Path(__file__).resolve().with_name("task.sh")
 
+# A value that may name one of a shot's images, as it is or at some frame.
+IMAGE = re.compile(rb'"(?:image|gobo|ies|-?\d+)"\s*:\s*("(?:\\["\\/bfnrt]|\\u[0-9a-fA-F]{4}|[^"\\\0-\x1f])*")')
+
+
+def pins(shot_file: pathlib.Path) -> list[str]:
+    """Each frame reads the shot and its images for itself, so it checks that they are those of the launch."""
+    named = {shot_file.parent / json.loads(name.decode(errors="replace")) for name in IMAGE.findall(shot_file.read_bytes())}
+    files = [shot_file, *sorted(filter(os.path.isfile, named))]
+    return [word for file in files for word in ("--pin", hashlib.sha256(file.read_bytes()).hexdigest(), str(file))]
+
 
 def task_command(scene, shot_file, output):
     """Quoted, as OpenCue joins the words and gives them to a shell. The scene goes by its id, or a
     push in mid-sequence would change the later frames."""
     farm = ferry.Farm()
-    words = [str(TASK), farm.scene(scene)["id"], "--farm", farm.file]
+    words = [str(TASK), *pins(pathlib.Path(shot_file).absolute()), farm.scene(scene)["id"], "--farm", farm.file]
     words += ["--shot", os.path.abspath(shot_file), "--output", os.path.abspath(output)]
     return [shlex.quote(word) for word in words]
 

@@ -11,6 +11,7 @@
 #include "import/gltf/gltf_importer.h"
 #include "import/pbrt/pbrt_importer.h"
 #include "import/scene_digest.h"
+#include "import/source_choices.h"
 #include "import/usd/usd_importer.h"
 #include "scene/scene_folder.h"
 #include "shading/shot/shot_json.h"
@@ -177,7 +178,8 @@ bool SourceFiles::is_animated() const {
 void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings) const {
   scene.allowed = warnings_.unsupported_counts();
   for (size_t i = 0; i < files_.size(); ++i) {
-    const Shot shot = complete_shot(shots_.at(i), scene, files_[i].string(), warnings);
+    Shot shot = complete_shot(shots_.at(i), scene, files_[i].string(), warnings);
+    if (shots_[i].is_animated) shot.source_choices = choices_in(options_);
     check_shot(shot, files_[i].string());
     scene.shots.push_back({shot_names_[i], shot_to_json(shot)});
   }

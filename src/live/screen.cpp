@@ -15,7 +15,7 @@ std::string view_without_mix(Shot shot) {
 uint64_t content_of(const Edit& edit, bool is_region) {
   Shot shot = edit.whole.shot;
   if (is_region) shot.crop = edit.region;
-  return hash_without_mix(std::move(shot));
+  return hash_of(hash_without_mix(std::move(shot)), hash_text(edit.whole.scene->id));
 }
 
 void darken_all_but(const std::set<std::string>& soloed, Shot& shot) {

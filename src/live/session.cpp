@@ -25,6 +25,12 @@ std::string first_text_of(const fs::path& file) {
   return fs::exists(file) ? std::string(text_of(read_file(file))) : "{}\n";
 }
 
+bool holds(const fs::path& file, const std::string& text) try {
+  return fs::is_regular_file(file) && text_of(read_file(file)) == text;
+} catch (const Error&) {
+  return false;
+}
+
 // The only layers that a picture needs are those of the groups, if there are neither too many nor
 // just one. The page shows the frame without its overscan.
 void choose_layers(Shot& shot) {
@@ -74,8 +80,8 @@ Session::Session(const FarmClient::Options& farm, Options options)
              }}),
       options_(std::move(options)),
       file_(options_.file, first_text_of(options_.file)),
-      saved_(file_.text(), options_.read_shot(file_.text()).shot),
-      picker_(farm_, options_.order, options_.objects),
+      saved_(file_.text(), options_.read_shot(file_.text())),
+      picker_(farm_, options_.order),
       previewer_(farm_, options_.order,
                  {.on_picture =
                       [this](const Edit& edit, Picture picture, bool is_region) {
@@ -112,6 +118,8 @@ Json Session::state() const {
       {"newest_light", light_ids_.newest()},
       {"sought", sought_},
       {"final", final_},
+      {"final_failure", final_failure_},
+      {"frame", shot_.frame},
       {"file_has_gone", has_file_gone_},
       {"progress", progress_},
       {"pictures", {{"frame", describe(screen_.frame())}, {"region", describe(screen_.region())}}},
@@ -151,13 +159,13 @@ void Session::read_file_if_saved() try {
   if (!is_saved && !options_.poll_named_files()) return;
   options_.forget_named_files();
   const std::string& text = file_.text();
-  const Shot shot = options_.read_shot(text).shot;
+  const LoadedShot shot = options_.read_shot(text);
   WorkingCopy rebased = copy_;
   const bool has_kept_all = rebased.rebase(saved_, text, read_);
   history_.note_edit(saved_, text);
   if (!has_kept_all) {
     warn_of(fmt::format("some of the page's changes do not fit the saved file; all are in {}",
-                        rescue_changes().string()));
+                        rescue(copy_.text()).string()));
   } else if (is_unsaved_) {
     WorkingCopy kept = copy_;
     kept.rebase(saved_, text, read_, JsonMerge::Winner::kOurs);
@@ -166,6 +174,7 @@ void Session::read_file_if_saved() try {
       warn_of("the saved file overrules some of the page's changes; Undo brings them back");
     }
   }
+  if (parse_json_text(text) != parse_json_text(saved_.text())) ++typed_edits_;
   saved_ = WorkingCopy(text, shot);
   file_error_.clear();
   gesture_.clear();
@@ -182,12 +191,14 @@ void Session::warn_of(std::string notice) {
   notice_ = std::move(notice);
 }
 
-fs::path Session::rescue_changes() const {
+fs::path Session::rescue(const std::string& text) const {
   fs::create_directories(fs::absolute(options_.file).parent_path());  // It may have been removed.
   fs::path path = fs::path(options_.file).replace_extension(".unsaved.json");
-  for (int number = 2; fs::exists(fs::symlink_status(path)); ++number)
+  for (int number = 2; fs::exists(fs::symlink_status(path)); ++number) {
+    if (holds(path, text)) return path;
     path = fs::path(options_.file).replace_extension(fmt::format(".unsaved-{}.json", number));
-  write_new_file(path, bytes_of(copy_.text()));
+  }
+  write_new_file(path, bytes_of(text));
   return path;
 }
 
@@ -196,14 +207,16 @@ void Session::change(const Json& patch, const std::string& gesture) {
   WorkingCopy changed = copy_;
   const Json by_index = light_ids_.by_index(patch);
   changed.change(by_index);
-  changed.take_back_to(saved_, by_index);
+  changed.take_back_to(saved_, by_index, read_);
   adopt_undoably(std::move(changed), gesture);
 }
 
 void Session::undo() {
   const std::lock_guard lock(mutex_);
   if (history_.empty()) throw BadInput("there is nothing to undo");
-  adopt(history_.last(read_));
+  WorkingCopy earlier = history_.last(read_);
+  notice_.clear();
+  adopt(std::move(earlier));
   history_.pop();
   gesture_.clear();
 }
@@ -252,27 +265,33 @@ void Session::add_light(const std::string& type, Vec3d target) {
 void Session::copy_light(uint64_t id) {
   const std::lock_guard lock(mutex_);
   sought_.clear();
-  adopt_text(with_copied_light(copy_.text(), shot_.shot, light_ids_.index_of(id)));
+  adopt_text(with_copied_light(copy_.text(), shot_, light_ids_.index_of(id), read_));
 }
 
 void Session::delete_light(uint64_t id) {
   const std::lock_guard lock(mutex_);
-  adopt_text(without_light(copy_.text(), shot_.shot, light_ids_.index_of(id), read_));
+  adopt_text(without_light(copy_.text(), shot_, light_ids_.index_of(id), read_));
 }
 
-void Session::submit_final() {
+void Session::submit_final() try {
   std::unique_lock lock(mutex_);
+  read_file_if_saved();
   const LoadedShot final = options_.read_final(copy_.text());
+  if (final.scene->id != shot_.scene->id) adopt(copy_);
   lock.unlock();
-  pb::SubmitRequest request = options_.order;
-  request.set_request_key(draw_request_key());
+  pb::SubmitRequest request = request_for(final, options_.order);
   request.set_shot_name(options_.final_name);
-  request.set_shot(shot_to_json(final.shot));
   FarmClient farm({.farm = farm_.options().farm, .patience = kFinalPatience});
   const uint32_t job = submit_job(farm, std::move(request), *final.files).job();
   lock.lock();
   final_ = {{"job", job}, {"url", fmt::format("{}/#/jobs/{}", farm.presumed_leader(), job)}};
+  final_failure_.clear();
   announce();
+} catch (const std::exception& error) {
+  const std::lock_guard lock(mutex_);
+  final_failure_ = error.what();
+  announce();
+  throw;
 }
 
 void Session::save(const std::string& name) {
@@ -285,11 +304,12 @@ void Session::save(const std::string& name) {
     if (fs::exists(fs::symlink_status(path))) throw BadInput("there is a {} already", name);
     return write_new_file(path, bytes_of(text));
   }
-  if (!file_error_.empty())
+  if (!file_error_.empty() && !has_file_gone_)
     throw BadInput(
         "saving would undo what you have typed in the file; mend that first, or save a copy");
   file_.save(text);
-  copy_ = saved_ = WorkingCopy(text, shot_.shot);
+  copy_ = saved_ = WorkingCopy(text, shot_);
+  file_error_.clear();
   is_unsaved_ = false;
   notice_.clear();
   announce();
@@ -303,7 +323,7 @@ void Session::take_snapshot() {
     throw BadInput("there may be {} snapshots; remove one first", kMostSnapshots);
   const Mix mix = screen_.mix();
   snapshots_.emplace(++last_snapshot_, Snapshot{copy_, flattened(screen_.frame(), mix),
-                                                flattened(screen_.region(), mix)});
+                                                flattened(screen_.region(), mix), typed_edits_});
   announce();
 }
 
@@ -312,6 +332,12 @@ void Session::restore_snapshot(uint32_t id) {
   WorkingCopy restored = snapshot(id).copy;
   restored.take_layout_of(saved_);
   adopt_undoably(std::move(restored), "");
+  if (snapshot(id).typed_edits == typed_edits_ || !is_unsaved_) return;
+  warn_of(fmt::format(
+      "the snapshot is from before your last edits in the file; Undo brings those back, and they "
+      "are kept in {}",
+      rescue(saved_.text()).string()));
+  announce();
 }
 
 void Session::drop_snapshot(uint32_t id) {
@@ -322,7 +348,7 @@ void Session::drop_snapshot(uint32_t id) {
 
 std::optional<Pick> Session::pick(uint32_t x, uint32_t y) {
   std::unique_lock lock(mutex_);
-  const Shot shot = shot_.shot;
+  const LoadedShot shot = shot_;
   lock.unlock();
   std::optional<Pick> pick = picker_.pick(shot, x, y);
   lock.lock();
@@ -340,7 +366,7 @@ std::string Session::close() {
   try {
     if (is_unsaved_)
       note = fmt::format("The page's last changes were not saved, so they are in {}.",
-                         rescue_changes().string());
+                         rescue(copy_.text()).string());
   } catch (const std::exception& error) {
     note = fmt::format("The page's last changes are lost: {}.", error.what());
   }
@@ -350,12 +376,21 @@ std::string Session::close() {
 
 // Throws before it has changed anything.
 void Session::adopt(WorkingCopy copy) {
-  const std::string text = copy.text();
-  LoadedShot next = options_.read_shot(text);
+  std::string text = copy.text();
+  LoadedShot next = read_(text);
+  if (next.scene->id != copy.scene()) {
+    if (!copy.follow_scene(read_)) {
+      warn_of(fmt::format("some of the page's changes do not fit the scene; all are in {}",
+                          rescue(text).string()));
+    }
+    text = copy.text();
+    next = read_(text);
+  }
+  if (next.scene->id != shot_.scene->id) glowing_ = next.scene->glowing;
   choose_layers(next.shot);
   if (next.shot.width != shot_.shot.width || next.shot.height != shot_.shot.height) region_.reset();
   shot_ = std::move(next);
-  light_ids_.follow(copy_.lights_in(copy), shot_.shot.lights.size());
+  light_ids_.follow(copy_.shown_lights_in(copy), shot_.shot.lights.size());
   copy_ = std::move(copy);
   summarize();
   is_unsaved_ = text != saved_.text();
@@ -381,6 +416,9 @@ void Session::render() {
   Edit edit{++edit_, shot_, region_};
   if (!light_ids_.has(soloed_light_)) soloed_light_ = 0;
   if (soloed_light_ != 0) darken_all_but_light(light_ids_.index_of(soloed_light_), edit.whole.shot);
+  if (!soloed_emitter_.empty() &&
+      !settings_by_object(shot_.shot, glowing_).contains(soloed_emitter_))
+    soloed_emitter_.clear();
   if (!soloed_emitter_.empty()) darken_all_but_emitter(soloed_emitter_, edit.whole.shot);
   screen_.prepare(edit);
   previewer_.render(std::move(edit));

@@ -19,16 +19,15 @@ class Session {
   struct Options {
     std::filesystem::path file;                                  // It need not exist yet.
     std::function<LoadedShot(std::string_view text)> read_shot;  // Throws BadInput.
-    std::function<bool()> poll_named_files;                      // See ShotFileCache::poll.
+    std::function<bool()> poll_named_files;    // As ShotFileCache::poll, or the source.
     std::function<void()> forget_named_files;  // See ShotFileCache::stop_watching.
     pb::SubmitRequest order;                   // See JobChain.
     std::string scene_name;
-    NameList objects;
     std::optional<OcioTransform> view;
-    // Like `read_shot`, but without what the command's options change.
+    // Like `read_shot`, but without what the command's options change, and it reads the source
+    // anew.
     std::function<LoadedShot(std::string_view text)> read_final;
     std::string final_name;
-    std::set<std::string> glowing;  // The objects that are known to glow.
   };
 
   // A picture, and all that is needed to develop it without holding the session up.
@@ -87,6 +86,7 @@ class Session {
     WorkingCopy copy;
     Print frame;
     Print region;
+    uint64_t typed_edits;
   };
 
   void adopt(WorkingCopy copy);
@@ -96,8 +96,8 @@ class Session {
   void render();
   void read_file_if_saved();
   void warn_of(std::string notice);
-  // Writes the working copy to a new file beside the shot's, and returns its path.
-  std::filesystem::path rescue_changes() const;
+  // Writes a new file beside the shot's, and returns its path.
+  std::filesystem::path rescue(const std::string& text) const;
   void take_news(const Edit& edit, const Previewer::News& news);
   // Shows why the farm does not answer, until there is news of the job.
   void tell_of_trouble(const std::string& trouble);
@@ -107,9 +107,7 @@ class Session {
   FarmClient farm_;
   const Options options_;
   std::unique_ptr<const DisplayTable> display_;
-  const WorkingCopy::Read read_ = [this](const std::string& text) {
-    return options_.read_shot(text).shot;
-  };
+  const WorkingCopy::Read read_ = options_.read_shot;
   mutable std::mutex mutex_;
   std::atomic<uint64_t> version_ = 0;
   std::function<void()> on_change_ = [] {};
@@ -121,6 +119,7 @@ class Session {
   std::vector<std::string> warnings_;
   WorkingCopy saved_;  // The last valid text of the file.
   WorkingCopy copy_ = saved_;
+  uint64_t typed_edits_ = 0;  // How many saves in the editor have changed a value.
   UndoHistory history_;
   LightIds light_ids_;
   std::string gesture_;
@@ -129,8 +128,9 @@ class Session {
   nlohmann::json summary_;
   uint64_t soloed_light_ = 0;
   std::string soloed_emitter_;
-  std::set<std::string> glowing_ = options_.glowing;  // A pick may find more.
-  nlohmann::json final_;                              // The last that was submitted.
+  std::set<std::string> glowing_;  // The scene's, and those that a pick has found.
+  nlohmann::json final_;           // The last that was submitted.
+  std::string final_failure_;      // Why the last that was asked for was not.
   bool is_unsaved_ = false;
   std::optional<PixelRect> region_;
   uint64_t edit_ = 0;

@@ -123,7 +123,7 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
   const Shot& shot = frame.shot;
   ReferenceResult result{blank_image(shot, frame.scene->id())};
   if (frame.film.has_mattes()) add_cryptomatte_manifest(frame.scene->names().objects, result.image);
-  add_allowed_attribute(frame.scene->allowed(), result.image);
+  add_allowed_attribute(allowed_in(frame.scene->allowed(), frame.shot), result.image);
   if (!regions_) make_caches(frame);
 
   const auto start = std::chrono::steady_clock::now();

@@ -1,4 +1,4 @@
-#include "live/shot_file/item_matching.h"
+#include "shading/shot/item_matching.h"
 
 #include <gtest/gtest.h>
 

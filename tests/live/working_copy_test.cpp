@@ -4,17 +4,15 @@
 #include <gtest/gtest.h>
 
 #include "base/error.h"
-#include "shading/shot/shot_json.h"
+#include "live/loading.h"
 
 namespace ferry {
 namespace {
 
 using Json = nlohmann::json;
 
-Shot read(const std::string& text) {
-  const Shot scenes_own{
-      .lights = {{.name = "bulb", .source = PointLight{{0, 2, 0}, Rgb::gray(5)}}}};
-  return parse_shot(text, "the test", scenes_own, std::numeric_limits<int>::min());
+LoadedShot read(const std::string& text) {
+  return load(text, {.lights = {{.name = "bulb", .source = PointLight{{0, 2, 0}, Rgb::gray(5)}}}});
 }
 
 WorkingCopy changed(const std::string& text, const char* patch) {
@@ -45,7 +43,7 @@ TEST(WorkingCopy, OnlyTheChangedValuesAreRewritten) {
   const std::string expected = R"(// "camera": { is no key here.
 {
   "spp": 16 ,
-  "camera": { "fov" /* } */ : 3.0e1, "position": [4, 5, 6.5], "up": [0, 0, 1]},
+  "camera": { "fov" /* } */ : 3.0e1, "position": /* ] */ [4, 5, 6.5], "up": [0, 0, 1]},
   "lights": [
     {"type": "point", "name": "a \"}] // b", "position": [0, 0, 0], "intensity": 7},
     {

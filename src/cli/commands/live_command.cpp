@@ -1,8 +1,10 @@
 #include <thread>
 
 #include "base/system/notes.h"
+#include "base/system/stamp.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
+#include "cli/commands/local_scene.h"
 #include "cli/ops/signals.h"
 #include "cli/options/artist_option.h"
 #include "cli/options/finishing_options.h"
@@ -11,6 +13,7 @@
 #include "client/farm_blob_source.h"
 #include "import/bake_files.h"
 #include "import/shot_files.h"
+#include "import/source_choices.h"
 #include "live/glowing_objects.h"
 #include "live/live_server.h"
 
@@ -29,50 +32,100 @@ struct LiveOptions {
   uint16_t port = 0;
 };
 
-// Only now may a silent farm end the command. Later, an outage of any length is waited out.
-SceneOutline find_scene(const LiveOptions& options) {
-  FarmClient farm = options.farm.connect();
-  if (is_local_scene(options.scene)) {
-    const auto check = [&](std::span<const NamedShot> shots) { options.shot.file(shots); };
-    return push_for_a_job(farm, options.farm,
-                          {.path = options.scene,
-                           .import = options.shot.import_options(options.import),
-                           .check_shots = check,
-                           .muted_warnings = options.shot.moot_warnings()});
+// The scene that a shot file is laid over. A source file is read as that shot asks, and so again
+// when the shot's shutter is edited, or the source is saved.
+class SessionScene {
+ public:
+  explicit SessionScene(const LiveOptions& options) : options_(options) {
+    find(options.shot.import_options(options.import));
   }
-  SceneOutline scene = find_on_farm(farm, options.farm, options.scene);
-  if (scene.is_removed) throw BadInput("scene {} has been removed, and takes no new job", scene.id);
-  return scene;
-}
 
-Session::Options session_options(const LiveOptions& options, const SceneOutline& scene) {
-  const std::filesystem::path file = options.shot.file(scene.shots);
+  const SceneOutline& outline() const { return outline_; }
+  void mark_stale() { is_stale_ = is_source_; }
+  // Whether the source has been saved. Each save is reported once.
+  bool poll() {
+    const uint64_t now = is_source_ ? stamp() : 0;
+    if (now == 0 || now == stamp_) return false;
+    stamp_ = now;
+    mark_stale();
+    return true;
+  }
+
+  // The shot still names its images by their paths.
+  LoadedShot read(const ShotOptions& given, const ShotText& text) {
+    const ImportOptions wanted = import_options_for(text, options_.import);
+    const bool is_read_otherwise = (is_animated_ && wanted.shutter != import_.shutter) ||
+                                   choices_in(wanted) != choices_in(import_);
+    if (is_stale_ || (is_source_ && is_read_otherwise)) find(wanted);
+    LaidShot laid = given.read(text, outline_.shots, options_.import);
+    return {.shot = std::move(laid.shot),
+            .scene = scene_,
+            .origins = std::move(laid.origins),
+            .frame = laid.frame};
+  }
+
+ private:
+  uint64_t stamp() const { return Stamp::of_file(options_.scene).exact; }
+
+  // Only this gives up on a silent farm. Otherwise an outage of any length is waited out.
+  void find(const ImportOptions& import) {
+    is_stale_ = false;  // If this fails, the artist goes on with the scene as it was.
+    FarmClient farm = options_.farm.connect();
+    const auto check = [&](std::span<const NamedShot> shots) { options_.shot.file(shots); };
+    SceneOutline found = is_source_ || is_local_scene(options_.scene)
+                             ? push_for_a_job(farm, options_.farm,
+                                              {.path = options_.scene,
+                                               .import = import,
+                                               .check_shots = check,
+                                               .muted_warnings = options_.shot.moot_warnings(),
+                                               .on_animated = [&] { is_animated_ = true; }})
+                             : find_on_farm(farm, options_.farm, options_.scene);
+    if (found.is_removed && !is_local_scene(options_.scene))
+      throw BadInput("scene {} has been removed, and takes no new job", found.id);
+    scene_ = std::make_shared<const LiveScene>(
+        LiveScene{found.id, found.name, found.names.objects,
+                  sampled_emitters(*FarmBlobSource(farm, found.index).index())});
+    outline_ = std::move(found);
+    import_ = import;
+  }
+
+  const LiveOptions& options_;
+  const bool is_source_ = is_local_source(options_.scene);
+  uint64_t stamp_ = is_source_ ? stamp() : 0;
+  bool is_animated_ = false;
+  bool is_stale_ = false;
+  ImportOptions import_;  // With which it was last read.
+  SceneOutline outline_;
+  std::shared_ptr<const LiveScene> scene_;
+};
+
+Session::Options session_options(const LiveOptions& options, SessionScene& scene) {
+  const std::filesystem::path file = options.shot.file(scene.outline().shots);
   const auto files = std::make_shared<ShotFileCache>();
   const auto read = [&, file, files](const ShotOptions& given, std::string_view text) {
-    LoadedShot loaded{given.read(text, scene.shots)};
-    scene.check(loaded.shot, file);
+    LoadedShot loaded = scene.read(given, ShotText(std::string(text), file));
+    scene.outline().check(loaded.shot, file);
     loaded.files = files->load(loaded.shot, file.parent_path());
     return loaded;
   };
+  const auto read_final = [&scene, read, file](std::string_view text) {
+    scene.mark_stale();
+    return read(ShotOptions(file), text);
+  };
   pb::SubmitRequest order;
-  order.set_scene(scene.id);
-  order.set_scene_name(scene.name);
   order.set_artist(options.artist.name());
   // With another name than `ferry submit` would give it, --supersede does not take it for a try.
   const std::string label = ChosenShot{.name = file, .is_from_file = true}.label();
   order.set_shot_name(label + " (live)");
-  FarmClient farm = options.farm.connect();
   return {file,
           std::bind_front(read, std::cref(options.shot)),
-          [files] { return files->poll(); },
+          [files, &scene] { return files->poll() || scene.poll(); },
           [files] { files->stop_watching(); },
           std::move(order),
           std::filesystem::path(options.scene).filename(),
-          scene.names.objects,
           options.finishing.view(),
-          [read, file](std::string_view text) { return read(ShotOptions(file), text); },
-          label,
-          sampled_emitters(*FarmBlobSource(farm, scene.index).index())};
+          read_final,
+          label};
 }
 
 [[noreturn]] void serve(Session& session, LiveServer& server, const std::filesystem::path& file) {
@@ -89,7 +142,8 @@ Session::Options session_options(const LiveOptions& options, const SceneOutline&
 
 void live(const LiveOptions& options) {
   check_import_options(options.scene, options.import);
-  const SceneOutline scene = find_scene(options);
+  SessionScene scene(options);
+  const std::filesystem::path file = options.shot.file(scene.outline().shots);
   Session session(options.farm.connect(FarmOption::Waiting::kForEver).options(),
                   session_options(options, scene));
   LiveServer server(session, options.port);
@@ -98,7 +152,7 @@ void live(const LiveOptions& options) {
   };
   const OnInterruption farewell(close);
   try {
-    serve(session, server, options.shot.file(scene.shots));
+    serve(session, server, file);
   } catch (...) {
     close();
     throw;

@@ -11,6 +11,11 @@ namespace ferry {
 // To standard error. A warning that an earlier frame of a sequence gave is not printed again.
 void print_warnings(const Warnings& warnings);
 
+// Whether the command line names a source file, and not a scene that has been baked.
+inline bool is_local_source(const std::string& scene) {
+  return is_source_file(scene) && std::filesystem::exists(scene) && !SceneFolder::exists_at(scene);
+}
+
 // A scene that the command line names by its path. A source file is baked first, on the threads of
 // the calling TBB arena, into a temporary folder that lasts as long as this does.
 class LocalScene {

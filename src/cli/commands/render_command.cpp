@@ -104,7 +104,8 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
 void render_frame(const RenderOptions& options, const ReadableScene& scene, Reference& reference,
                   FrameNumber number, Clock::time_point start) {
   const SceneOutline outline = SceneOutline::of(*scene.index());
-  ChosenShot chosen = options.shot.choose(outline.shots, number, options.import.allowed);
+  ChosenShot chosen =
+      options.shot.choose(outline.shots, number, options.import, !is_local_source(options.scene));
   options.finishing.request_layers(chosen.shot);
   outline.check(chosen.shot, chosen.name);
   const Frame frame(scene.index(), chosen.shot,
@@ -154,7 +155,9 @@ void render(const RenderOptions& options) {
     const Merging merging = options.no_merged_tree ? Merging::kOff : Merging::kOn;
     Reference reference(scene.blobs(), {memory, options.preload, merging,
                                         is_exr_name(options.output) ? 0 : kPngBytesAPixel});
-    const auto end = scene.is_animated() && !options.import.frame ? frame + 1 : frames.end();
+    const auto end = std::find_if(frame + 1, frames.end(), [&](FrameNumber later) {
+      return scene.is_animated() && !options.shot.reads_alike(options.import, *frame, later);
+    });
     tbb::task_arena(affordable_threads(memory)).execute([&] {
       for (; frame != end; ++frame, start = Clock::now())
         render_frame(options, scene, reference, *frame, start);

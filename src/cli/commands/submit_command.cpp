@@ -4,6 +4,7 @@
 #include "base/system/notes.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
+#include "cli/commands/local_scene.h"
 #include "cli/commands/order_options.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
@@ -40,7 +41,8 @@ class FrameScenes {
   FrameScenes(FarmClient& farm, const SubmitOptions& options) : farm_(farm), options_(options) {}
 
   const SceneOutline& of(FrameNumber frame) {
-    if (scene_ && (!is_animated_ || frame == frame_)) return *scene_;
+    if (scene_ && (!is_animated_ || options_.shot.reads_alike(options_.import, frame, frame_)))
+      return *scene_;
     scene_ = is_local_scene(options_.scene) ? push(frame) : find();
     frame_ = frame;
     return *scene_;
@@ -58,14 +60,14 @@ class FrameScenes {
 
   SceneOutline push(FrameNumber frame) {
     const auto check = [&](std::span<const NamedShot> shots) {
-      options_.shot.choose(shots, frame, options_.import.allowed);
+      options_.shot.choose(shots, frame, options_.import);
     };
     return push_for_a_job(farm_, options_.order.farm(),
                           {.path = options_.scene,
                            .import = options_.shot.import_options(options_.import, frame),
                            .check_shots = check,
                            .muted_warnings = options_.shot.moot_warnings(),
-                           .on_animated = [&] { is_animated_ = !options_.import.frame; }});
+                           .on_animated = [&] { is_animated_ = true; }});
   }
 
   FarmClient& farm_;
@@ -78,7 +80,8 @@ class FrameScenes {
 // It names the scene by its id, as a name could come to mean another scene between two tries.
 uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
                const SubmitOptions& options) {
-  ChosenShot chosen = options.shot.choose(scene.shots, frame, options.import.allowed);
+  ChosenShot chosen =
+      options.shot.choose(scene.shots, frame, options.import, !is_local_source(options.scene));
   options.order.finishing().request_layers(chosen.shot);
   scene.check(chosen.shot, chosen.name);
   pb::SubmitRequest request = options.order.request(frame);

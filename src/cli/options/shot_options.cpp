@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <filesystem>
+#include <fstream>
 #include <limits>
 #include <nlohmann/json.hpp>
+#include <sstream>
 
 #include "base/error.h"
 #include "base/sampling/sampler.h"
@@ -13,19 +15,16 @@
 #include "base/utf8.h"
 #include "cli/options/options.h"
 #include "import/default_shot.h"
+#include "import/source_choices.h"
 #include "import/warnings.h"
-#include "scene/image_blob.h"
 #include "shading/shot/keyframes.h"
 #include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_fields.h"
-#include "shading/shot/shot_images.h"
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_size.h"
 
 namespace ferry {
 namespace {
-
-constexpr int kBeforeAnyKey = std::numeric_limits<int>::min();
 
 // `form`, such as "WxH", says how many there are.
 std::vector<uint32_t> parse_pixels(std::string_view text, std::string_view form, char separator,
@@ -42,33 +41,25 @@ std::vector<uint32_t> parse_pixels(std::string_view text, std::string_view form,
   return numbers;
 }
 
-// Whoever made the scene must not be able to have this machine read a file, and upload it.
-Shot parse_scene_shot(const NamedShot& named) {
-  const std::string source = fmt::format("the scene's shot '{}'", as_plain_text(named.name));
-  Shot shot = parse_shot(named.json, source);
-  for_each_image(shot, [&](const std::string& image, ShotFile /*kind*/) {
-    if (parse_blob_reference(image)) return;
-    throw BadInput("{}: names the file {}, but a scene must bring its own images", source,
-                   as_plain_text(image));
-  });
-  return shot;
+bool is_like_a_file(const std::string& choice) {
+  return choice.ends_with(".json") || choice.find('/') != std::string::npos;
 }
 
-Shot parse_shot_file(std::string_view text, const std::string& path,
-                     std::span<const NamedShot> scene_shots, FrameNumber frame) {
-  const Shot defaults = named_shot(scene_shots, scene_shots.front().name);
-  const int at = frame.value_or(kBeforeAnyKey);
-  const std::string source = frame ? fmt::format("{}, at frame {}", path, *frame) : path;
-  const auto find_base = [&](const std::string& name) { return named_shot(scene_shots, name); };
-  Shot shot = parse_shot(text, source, defaults, at, find_base);
-  if (!shot.source_shutter) return shot;
-  const std::optional<std::string> edits = following_the_scene(text, source, defaults, find_base);
-  return edits ? parse_shot(*edits, source, defaults, at, find_base) : shot;
+// It may be a pipe, which has no size.
+std::string text_in(const std::string& path) {
+  if (!std::filesystem::is_fifo(path)) return std::string(text_of(read_file(path)));
+  std::ostringstream text;
+  text << std::ifstream(path).rdbuf();
+  return std::move(text).str();
+}
+
+// The keys of a still are taken at the time of its source.
+std::optional<double> time_of_keys(const ImportOptions& given, FrameNumber frame) {
+  return frame ? std::optional<double>(frame) : given.frame;
 }
 
 bool names_a_file(const std::string& choice, std::span<const NamedShot> scene_shots) {
-  return (choice.ends_with(".json") || choice.find('/') != std::string::npos) &&
-         std::ranges::count(scene_shots, choice, &NamedShot::name) == 0;
+  return is_like_a_file(choice) && std::ranges::count(scene_shots, choice, &NamedShot::name) == 0;
 }
 
 }  // namespace
@@ -91,16 +82,6 @@ std::string fit_for_a_farm(const std::string& name) {
 std::string ChosenShot::label() const {
   return is_from_file ? fit_for_a_farm(std::filesystem::path(name).filename())
                       : as_plain_text(name);
-}
-
-Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name) {
-  std::vector<std::string_view> names;
-  for (const NamedShot& named : scene_shots) {
-    if (named.name == name) return parse_scene_shot(named);
-    names.push_back(named.name);
-  }
-  throw BadInput("--shot: the scene has no shot '{}'; choose {}one of: {}", name,
-                 name.ends_with(".json") ? "" : "a .json file or ", fmt::join(names, ", "));
 }
 
 void ShotOptions::add_to(CLI::App& command) {
@@ -137,27 +118,37 @@ void ShotOptions::add_to(CLI::App& command) {
       [this](Text text) { aovs_ = parse_aovs(text); });
 }
 
-const Bytes& ShotOptions::file_text() const {
-  if (!file_text_) file_text_ = read_file(shot_.value());
-  return *file_text_;
+const ShotText& ShotOptions::text() const {
+  if (!text_) text_.emplace(text_in(shot_.value()), *shot_);
+  return *text_;
 }
 
-ChosenShot ShotOptions::find_shot(std::span<const NamedShot> scene_shots, FrameNumber frame) const {
-  const std::string choice = shot_.value_or(scene_shots.front().name);
-  if (!names_a_file(choice, scene_shots)) return {choice, named_shot(scene_shots, choice)};
-  return {choice, parse_shot_file(text_of(file_text()), choice, scene_shots, frame), {}, true};
+const ShotText* ShotOptions::likely_text() const {
+  const bool is_there =
+      text_ || (shot_ && is_like_a_file(*shot_) && std::filesystem::exists(*shot_));
+  return is_there ? &text() : nullptr;
 }
 
 ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumber frame,
-                               const UnsupportedKinds& allowed) const {
+                               const ImportOptions& given, bool is_baked) const {
   FERRY_ASSERT(!scene_shots.empty());
-  ChosenShot chosen = find_shot(scene_shots, frame);
-  if (chosen.is_from_file && chosen.shot.source_shutter) {
-    check_shutter(*chosen.shot.source_shutter, frame, allowed);
-    if (frame) warn_if_frozen();
+  ChosenShot chosen{.name = shot_.value_or(scene_shots.front().name)};
+  chosen.is_from_file = names_a_file(chosen.name, scene_shots);
+  const ShotText no_changes("{}", as_plain_text(chosen.name));
+  const ShotText& changes = chosen.is_from_file ? text() : no_changes;
+  ShotText::Laying how = laying(given, frame);
+  if (!chosen.is_from_file) how.base = chosen.name;
+  chosen.shot = changes.lay_over(scene_shots, how).shot;
+  if (frame && chosen.shot.source_shutter) {
+    if (is_baked && !changes.is_animated()) {
+      how.on_lost_motion("--frames",
+                         "the scene was baked at one frame of an animated file, so it would stand "
+                         "still; give that file itself, or a shot with keys");
+      chosen.shot.lacks_motion = true;
+    }
+    warn_if_frozen(changes);
   }
   override_settings(chosen.shot);
-  check_shot(chosen.shot, "the shot options");
   chosen.files = images_.load(chosen.shot, std::filesystem::path(chosen.name).parent_path());
   return chosen;
 }
@@ -170,69 +161,52 @@ std::filesystem::path ShotOptions::file(std::span<const NamedShot> scene_shots) 
       choice);
 }
 
-Shot ShotOptions::read(std::string_view text, std::span<const NamedShot> scene_shots) const {
-  Shot shot = parse_shot_file(text, shot_.value(), scene_shots, {});
-  override_settings(shot);
-  check_shot(shot, "the shot options");
-  return shot;
+LaidShot ShotOptions::read(const ShotText& text, std::span<const NamedShot> scene_shots,
+                           const ImportOptions& given) const {
+  ShotText::Laying how = laying(given, {});
+  how.wants_origins = true;
+  LaidShot laid = text.lay_over(scene_shots, how);
+  override_settings(laid.shot);
+  return laid;
 }
 
-// What is deeper is not kept, since a file may have a million lights.
-nlohmann::json ShotOptions::outline(int depth) const {
-  if (!shot_ || !std::filesystem::is_regular_file(*shot_)) return {};
-  const auto is_shallow = [&](int at, auto /*event*/, const auto& /*value*/) {
-    return at <= depth;
-  };
-  return nlohmann::json::parse(file_text(), is_shallow, /*allow_exceptions=*/false,
-                               /*ignore_comments=*/true);
-}
-
-bool ShotOptions::has_keyed_camera() const {
-  return has_keys(outline(3).value("camera", nlohmann::json()));
-}
-
-std::optional<double> ShotOptions::shutter_at(FrameNumber frame) const {
-  const nlohmann::json file = outline(3);
-  if (!file.contains("shutter")) return {};
-  const shot_fields::Place place(*shot_);
-  const nlohmann::json shutter =
-      at_frame(file["shutter"], frame.value_or(kBeforeAnyKey), place / "shutter");
-  // Any other value is refused when the whole file is read.
-  if (shutter.is_number() && shutter >= 0 && shutter <= 1) return shutter.get<double>();
-  return {};
-}
-
-ImportOptions ShotOptions::import_options(const ImportOptions& given, FrameNumber frame) const {
-  ImportOptions options = at_frame(given, frame);
-  const std::optional<double> shutter = shutter_at(frame);
+ImportOptions import_options_for(const ShotText& text, const ImportOptions& given,
+                                 FrameNumber frame) {
+  ImportOptions options = with_choices(at_frame(given, frame), text.source_choices());
   // --time holds the source still while the shot's own camera plays.
-  if (shutter && !(given.frame && frame && has_keyed_camera())) options.shutter = shutter;
+  if (!(given.frame && frame && text.moves_its_camera()))
+    options.shutter = text.shutter_at(time_of_keys(given, frame));
   return options;
 }
 
-void ShotOptions::check_shutter(double of_the_source, FrameNumber frame,
-                                const UnsupportedKinds& allowed) const {
-  const double shutter = shutter_at(frame).value_or(of_the_source);
-  if (shutter <= of_the_source * (1 + 1e-6) || has_keyed_camera()) return;
-  Warnings warnings;
-  warnings.unsupported(Unsupported::kMotion, *shot_ + ": shutter",
-                       fmt::format("is {}, but the scene's animated file was read with a shutter "
-                                   "of {}, which a shot can only shorten; "
-                                   "render from a USD stage itself, or give the camera keys",
-                                   shutter, of_the_source));
-  warnings.require_allowed(allowed, *shot_);
-  if (has_warned_of_shutter_) return;
-  has_warned_of_shutter_ = true;
-  print_note("warning: {}\n", warnings.messages().front());
+ImportOptions ShotOptions::import_options(const ImportOptions& given, FrameNumber frame) const {
+  const ShotText* text = likely_text();
+  return text != nullptr ? import_options_for(*text, given, frame) : at_frame(given, frame);
 }
 
-void ShotOptions::warn_if_frozen() const {
-  if (has_looked_for_frozen_) return;
-  has_looked_for_frozen_ = true;
-  const nlohmann::json file = outline(3);
+bool ShotOptions::reads_alike(const ImportOptions& given, FrameNumber one,
+                              FrameNumber other) const {
+  const ImportOptions first = import_options(given, one);
+  const ImportOptions second = import_options(given, other);
+  return first.frame == second.frame && first.shutter == second.shutter;
+}
+
+ShotText::Laying ShotOptions::laying(const ImportOptions& given, FrameNumber frame) const {
+  const auto on_lost_motion = [this, &given](const std::string& place, const std::string& why) {
+    Warnings warnings;
+    warnings.unsupported(Unsupported::kMotion, place, why);
+    warnings.require_allowed(given.allowed, shot_.value_or("the shot"));
+    if (warned_of_.insert(place).second) print_note("warning: {}\n", warnings.messages().front());
+  };
+  return {.frame = time_of_keys(given, frame), .on_lost_motion = on_lost_motion};
+}
+
+void ShotOptions::warn_if_frozen(const ShotText& text) const {
+  const nlohmann::json& file = text.outline();
   const nlohmann::json camera = file.value("camera", nlohmann::json());
   const bool was_printed = camera.contains("mirrored") && camera.contains("fov_axis");
   if (!was_printed || has_keys(camera) || file.contains(kPrintedKey)) return;
+  if (!warned_of_.insert("camera").second) return;
   print_note(
       "warning: {}: its camera and lights replace the scene's animated ones in every frame. To "
       "follow those, delete them from it, or print it again with `ferry shot`\n",
@@ -240,7 +214,8 @@ void ShotOptions::warn_if_frozen() const {
 }
 
 std::vector<std::string> ShotOptions::moot_warnings() const {
-  const nlohmann::json file = outline(2);
+  if (likely_text() == nullptr) return {};
+  const nlohmann::json& file = text().outline();
   std::vector<std::string> moot;
   if (file.contains("camera") && file["camera"].contains("position"))
     moot.emplace_back(kNoCameraWarning);
@@ -255,6 +230,7 @@ void ShotOptions::override_settings(Shot& shot) const {
   shot.bounces = bounces_.value_or(shot.bounces);
   shot.seed = seed_.value_or(shot.seed);
   shot.aovs = aovs_.value_or(shot.aovs);
+  check_shot(shot, "the shot options");
 }
 
 }  // namespace ferry

@@ -1,16 +1,15 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
-#include <nlohmann/json_fwd.hpp>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "cli/options/frames_option.h"
 #include "cli/options/sequence_files.h"
-#include "scene/scene_index.h"
-#include "shading/shot/shot.h"
+#include "render/shot_text.h"
 
 namespace ferry {
 
@@ -29,8 +28,10 @@ struct ChosenShot {
   bool is_from_file = false;
 };
 
-// Throws BadInput, which lists the shots that there are.
-Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name);
+// Returns how to read a source file for that frame of a shot: with its `shutter`, and as it was
+// read when the shot was printed.
+ImportOptions import_options_for(const ShotText& text, const ImportOptions& given,
+                                 FrameNumber frame = {});
 
 // The options --shot, --resolution, --spp, --bounces, --seed, --crop and --aovs. They override a
 // shot file, which overrides the scene's default shot.
@@ -43,17 +44,21 @@ class ShotOptions {
   // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
-  // A still is at the shot's first keys. The file and its images are read once, so a save in
-  // mid-sequence changes no frame. Throws BadInput.
+  // A still is at --time, or else at the shot's first keys. The file and its images are read once,
+  // so a save in mid-sequence changes no frame. A scene `is_baked` unless its source is read for
+  // each frame. Throws BadInput.
   ChosenShot choose(std::span<const NamedShot> scene_shots, FrameNumber frame = {},
-                    const UnsupportedKinds& allowed = {}) const;
+                    const ImportOptions& given = {}, bool is_baked = false) const;
   // These two are for a caller that reads the file itself, so --shot must have been given. The shot
   // still names its images by their paths. They throw BadInput.
   std::filesystem::path file(std::span<const NamedShot> scene_shots) const;
-  Shot read(std::string_view text, std::span<const NamedShot> scene_shots) const;
+  LaidShot read(const ShotText& text, std::span<const NamedShot> scene_shots,
+                const ImportOptions& given) const;
 
-  // Returns how to read a source file for that frame of this shot: with the file's `shutter`.
+  // As `import_options_for`.
   ImportOptions import_options(const ImportOptions& given, FrameNumber frame = {}) const;
+  // Whether one reading of an animated source serves both frames.
+  bool reads_alike(const ImportOptions& given, FrameNumber one, FrameNumber other) const;
   // The warnings of a bake that do not concern this shot, since its file has its own camera or
   // lights.
   std::vector<std::string> moot_warnings() const;
@@ -64,18 +69,12 @@ class ShotOptions {
     uint32_t height;
   };
 
-  ChosenShot find_shot(std::span<const NamedShot> scene_shots, FrameNumber frame) const;
-  const Bytes& file_text() const;
-  // Has the file's values down to that depth, or is no object if there is no sound file.
-  nlohmann::json outline(int depth) const;
-  bool has_keyed_camera() const;
-  // The file's own `shutter`, if it has one that is in range.
-  std::optional<double> shutter_at(FrameNumber frame) const;
-  // A scene holds its source's motion over one shutter only, so a longer one is refused as motion.
-  void check_shutter(double of_the_source, FrameNumber frame,
-                     const UnsupportedKinds& allowed) const;
+  const ShotText& text() const;
+  // For use before the scene's shots are known. It is null unless --shot seems to name a file.
+  const ShotText* likely_text() const;
+  ShotText::Laying laying(const ImportOptions& given, FrameNumber frame) const;
   // Of a printed shot that has no checksums by which to follow an animated scene.
-  void warn_if_frozen() const;
+  void warn_if_frozen(const ShotText& text) const;
   void override_settings(Shot& shot) const;
 
   std::optional<std::string> shot_;
@@ -85,9 +84,8 @@ class ShotOptions {
   std::optional<uint64_t> seed_;
   std::optional<PixelRect> crop_;
   std::optional<Aovs> aovs_;
-  mutable std::optional<Bytes> file_text_;
-  mutable bool has_looked_for_frozen_ = false;
-  mutable bool has_warned_of_shutter_ = false;
+  mutable std::optional<ShotText> text_;
+  mutable std::set<std::string> warned_of_;
   mutable SequenceFiles images_;
 };
 

@@ -141,6 +141,10 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
     request.set_scene_name(request.scene());
     request.set_scene(*id);
   }
+  complete_shot(std::move(request), reply);
+}
+
+void ApiHandler::submit_frame(const pb::SubmitRequest& request, const Reply& reply) {
   pb::JobRecord least = outline_of(request);
   least.mutable_shot()->set_bytes(0);
   const pb::JobRecord* twin = board_.twin_of(least);

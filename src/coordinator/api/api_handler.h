@@ -27,6 +27,8 @@ class ApiHandler {
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
   void dispatch_confirmed(pb::ApiRequest request, const Reply& reply);
   void submit(pb::SubmitRequest request, const Reply& reply);
+  void complete_shot(pb::SubmitRequest request, const Reply& reply);  // api_handler_shots.cpp
+  void submit_frame(const pb::SubmitRequest& request, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
   void check_names(const Submission& submission, const std::shared_ptr<const Shot>& shot,
                    const pb::BlobRef& index, const Reply& reply);

@@ -1,4 +1,5 @@
 #include "coordinator/api/gateway_api.h"
+#include "render/image/allowed_attribute.h"
 
 namespace ferry {
 namespace {
@@ -100,7 +101,7 @@ pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
   locations.set_job(job.id());
   locations.set_bare_shot(job.record().bare_shot());
   *locations.mutable_index() = job.scene().record().index();
-  locations.set_allowed(job.scene().record().allowed());
+  locations.set_allowed(allowed_in(job.scene().record().allowed(), job.shot()));
   if (!request.worker().empty()) {
     for (const WorkerNumber worker : membership_.up()) {
       const pb::WorkerRecord& record = membership_[worker].record;

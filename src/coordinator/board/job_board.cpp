@@ -142,10 +142,15 @@ const pb::JobRecord* JobBoard::record_of(uint32_t number) const {
   return entering == being_recorded_.end() ? nullptr : &entering->second;
 }
 
+const pb::JobRecord* JobBoard::record_with_key(const std::string& key) const {
+  const auto found = numbers_by_key_.find(key);
+  return found == numbers_by_key_.end() ? nullptr : record_of(found->second);
+}
+
 const pb::JobRecord* JobBoard::twin_of(pb::JobRecord asked) const {
-  const auto found = numbers_by_key_.find(asked.request_key());
-  if (found == numbers_by_key_.end()) return nullptr;
-  const pb::JobRecord& twin = *record_of(found->second);
+  const pb::JobRecord* found = record_with_key(asked.request_key());
+  if (found == nullptr) return nullptr;
+  const pb::JobRecord& twin = *found;
   // A draft that has expired and been submitted again has a new number, but is the same frame.
   if (const auto draft = jobs_.find(asked.refines()); draft != jobs_.end()) {
     asked.set_scene(draft->second.record().scene());

@@ -30,6 +30,7 @@ class JobBoard {
   // Finds the job that has the request key of `asked`, among those that are recorded or being
   // recorded, or returns null. Throws BadInput if that job is another frame than `asked`.
   const pb::JobRecord* twin_of(pb::JobRecord asked) const;
+  const pb::JobRecord* record_with_key(const std::string& key) const;  // Whatever its frame.
 
   // Whether the job's shot or one of its images has no live copy.
   bool has_lost_blobs(const pb::JobRecord& job) const;

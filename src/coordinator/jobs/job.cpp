@@ -2,6 +2,7 @@
 
 #include "coordinator/film/counts_record.h"
 #include "protocol/view.h"
+#include "render/image/allowed_attribute.h"
 #include "render/proof.h"
 #include "shading/shot/shot_json.h"
 
@@ -470,7 +471,8 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_scene(record_.scene());
   info.set_scene_name(record_.scene_name().empty() ? scene_.record().name() : record_.scene_name());
   info.set_submitted_as(record_.scene_name());
-  if (!scene_.record().allowed().empty()) info.set_allowed(scene_.record().allowed());
+  if (const std::string allowed = allowed_in(scene_.record().allowed(), shot()); !allowed.empty())
+    info.set_allowed(allowed);
   info.set_samples(record_.samples());
   info.set_least_samples(record_.least_samples());
   info.set_paths(record_.pixels() * record_.samples());

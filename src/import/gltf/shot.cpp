@@ -1,6 +1,7 @@
 #include "import/gltf/shot.h"
 
 #include <algorithm>
+#include <map>
 #include <sstream>
 
 #include "geometry/slab.h"
@@ -126,6 +127,16 @@ Light read_light(const Json& json, const Transform& to_world, double scale, Warn
   return light;
 }
 
+// A light that may move cannot be known by where it stands.
+void identify_by_nodes(std::vector<Light>& lights, const std::vector<size_t>& nodes) {
+  std::map<std::string_view, size_t> counts;
+  for (const Light& light : lights) ++counts[light.name];
+  for (size_t i = 0; i < lights.size(); ++i) {
+    const std::string& name = lights[i].name;
+    if (name.empty() || counts[name] > 1) lights[i].id = fmt::format("{:.200}#{}", name, nodes[i]);
+  }
+}
+
 }  // namespace
 
 ImportedShot import_shot(const Document& document, const NodeTree& nodes, Warnings& warnings) {
@@ -138,13 +149,16 @@ ImportedShot import_shot(const Document& document, const NodeTree& nodes, Warnin
     imported.shot.camera.motion = nodes.keys_of(*index).camera_motion(-1);
     imported.has_camera = true;
   }
+  std::vector<size_t> carriers;
   for (const size_t index : nodes.shown()) {
     if (const Json light = document["nodes"].at(index).extension(kLights)["light"]) {
       imported.shot.lights.push_back(
           read_light(light.element_of(lights), nodes.to_world(index), scale, warnings));
       carry(imported.shot.lights.back(), nodes.keys_of(index).keys());
+      carriers.push_back(index);
     }
   }
+  if (document["animations"].size() > 0) identify_by_nodes(imported.shot.lights, carriers);
   return imported;
 }
 

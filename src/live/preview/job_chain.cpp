@@ -12,11 +12,17 @@ constexpr std::chrono::seconds kClosingGrace{2};
 
 }  // namespace
 
+pb::SubmitRequest request_for(const LoadedShot& shot, pb::SubmitRequest order) {
+  order.set_request_key(draw_request_key());
+  order.set_scene(shot.scene->id);
+  order.set_scene_name(shot.scene->name);
+  order.set_shot(shot_to_json(shot.shot));
+  return order;
+}
+
 std::optional<pb::JobInfo> JobChain::submit(const LoadedShot& shot,
                                             const std::function<bool()>& is_wanted) {
-  pb::SubmitRequest request = order_;
-  request.set_request_key(draw_request_key());
-  request.set_shot(shot_to_json(shot.shot));
+  pb::SubmitRequest request = request_for(shot, order_);
   request.set_transient(true);
   const std::lock_guard lock(mutex_);
   if (is_closed_ || !is_wanted()) return std::nullopt;

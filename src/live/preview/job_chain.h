@@ -4,21 +4,18 @@
 
 #include "base/bytes.h"
 #include "client/farm_client.h"
-#include "shading/shot/shot.h"
+#include "live/loaded_shot.h"
 
 namespace ferry {
 
-// A shot, with the blobs of the images that it brings.
-struct LoadedShot {
-  Shot shot;
-  std::shared_ptr<const std::vector<Bytes>> files = std::make_shared<const std::vector<Bytes>>();
-};
+// Completes the order, with a new request key.
+pb::SubmitRequest request_for(const LoadedShot& shot, pb::SubmitRequest order);
 
 // Submits transient jobs, each of which supersedes the last. So however many it submits, the farm
 // traces one and keeps one. It is safe to share between threads.
 class JobChain {
  public:
-  // `order` has what all the jobs share: their scene, artist and name.
+  // `order` has what all the jobs share: their artist and name.
   JobChain(FarmClient& farm, pb::SubmitRequest order) : farm_(farm), order_(std::move(order)) {}
 
   // Returns once the job is acknowledged. `is_wanted` is asked when no other submit can come

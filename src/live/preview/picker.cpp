@@ -33,17 +33,13 @@ Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
 
 }  // namespace
 
-Picker::Picker(FarmClient& farm, pb::SubmitRequest order, const NameList& objects)
-    : farm_(farm), chain_(farm, std::move(order)) {
-  for (const std::string& name : objects.all()) names_[name_id(name)] = name;
-}
-
-std::optional<Pick> Picker::pick(const Shot& shot, uint32_t x, uint32_t y) {
+std::optional<Pick> Picker::pick(const LoadedShot& shot, uint32_t x, uint32_t y) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) throw RefusedForNow("the farm has yet to answer the last click");
-  const Shot probe = probe_of(shot, x, y);
+  const Shot probe = probe_of(shot.shot, x, y);
   const auto deadline = FarmClient::Clock::now() + kPatience;
-  const pb::JobInfo job = chain_.submit({probe}, [] { return true; }).value();
+  const pb::JobInfo job =
+      chain_.submit({.shot = probe, .scene = shot.scene}, [] { return true; }).value();
   ImageAssembler assembler(farm_, job, {.has_manifest = false});
   await_job(farm_, job, &assembler, [&](const pb::JobInfo& news) {
     if (FarmClient::Clock::now() > deadline)
@@ -54,11 +50,14 @@ std::optional<Pick> Picker::pick(const Shot& shot, uint32_t x, uint32_t y) {
   if (value("A") == 0) return std::nullopt;
   const Ray ray = Camera(probe, probe.camera.position).ray(x, y, {0.5, 0.5}, {});
   const auto object = std::bit_cast<NameId>(value("CryptoObject00.R"));
+  const auto& names = shot.scene->objects.all();
+  const auto name =
+      std::ranges::find_if(names, [&](const std::string& one) { return name_id(one) == object; });
   return Pick{probe.camera.position + to_double(ray.origin) +
                   to_double(ray.direction) * double{value("depth.Z")},
               {value("normal.X"), value("normal.Y"), value("normal.Z")},
-              names_.contains(object) ? names_.at(object) : fmt::format("{:08x}", object),
-              names_.contains(object) && value("R") + value("G") + value("B") > 0};
+              name != names.end() ? *name : fmt::format("{:08x}", object),
+              name != names.end() && value("R") + value("G") + value("B") > 0};
 }
 
 }  // namespace ferry

@@ -17,16 +17,15 @@ struct Pick {
 // layers, and the answer is as exact over a coarse picture as over a fine one.
 class Picker {
  public:
-  Picker(FarmClient& farm, pb::SubmitRequest order, const NameList& objects);
+  Picker(FarmClient& farm, pb::SubmitRequest order) : farm_(farm), chain_(farm, std::move(order)) {}
 
   // Nothing where the camera sees the sky. The shot's own lights are looked through. Throws
   // RefusedForNow if the farm takes many seconds, or while another pick is under way.
-  std::optional<Pick> pick(const Shot& shot, uint32_t x, uint32_t y);
+  std::optional<Pick> pick(const LoadedShot& shot, uint32_t x, uint32_t y);
 
  private:
   FarmClient& farm_;
   JobChain chain_;
-  std::map<NameId, std::string> names_;
   std::mutex mutex_;
 };
 

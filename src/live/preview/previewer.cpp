@@ -69,7 +69,7 @@ void Previewer::run_coarse_jobs() {
   while (const EditPointer edit = take(to_start_)) {
     const auto render_coarse = [&](const std::vector<Shot>& levels, bool is_region) {
       const bool is_last = levels.size() == 1 && is_region == edit->region.has_value();
-      return render_level(*edit, {{levels.front(), edit->whole.files},
+      return render_level(*edit, {{levels.front(), edit->whole.files, edit->whole.scene},
                                   is_region,
                                   is_last,
                                   Clock::now() + kCoarsePatience});
@@ -92,8 +92,9 @@ void Previewer::run_finer_jobs() {
     if (!rest(*edit, had_coarse_job ? kPauseBeforeRefining : kPauseBeforeRemaking)) continue;
     const std::vector<Shot> levels = region_levels(*edit);
     for (size_t index = had_coarse_job ? 1 : 0; index < levels.size(); ++index) {
-      const Level level{
-          {levels[index], edit->whole.files}, edit->region.has_value(), index + 1 == levels.size()};
+      const Level level{{levels[index], edit->whole.files, edit->whole.scene},
+                        edit->region.has_value(),
+                        index + 1 == levels.size()};
       if (!level.is_last && paths_of(levels[index]) <= edit->paths_shown) continue;
       if (!render_level(*edit, level)) break;
     }

@@ -1,6 +1,7 @@
 #include "live/shot_file/file_watcher.h"
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/system/file.h"
 
@@ -38,11 +39,16 @@ bool FileWatcher::has_gone() const { return seen_at_ && Clock::now() - *seen_at_
 
 void FileWatcher::save(std::string text) {
   const fs::path target = fs::weakly_canonical(path_);
-  const fs::file_status before = fs::status(target);
   AtomicFile file(target);
   file.draft().append(bytes_of(text));
-  if (fs::exists(before))
-    ::fchmod(file.draft().descriptor(), static_cast<mode_t>(before.permissions()));
+  if (struct stat old{}; ::stat(target.c_str(), &old) == 0) {
+    // Only root may keep another's ownership, but any member may keep the group.
+    const int draft = file.draft().descriptor();
+    for (const uid_t owner : {old.st_uid, static_cast<uid_t>(-1)}) {
+      if (::fchown(draft, owner, old.st_gid) == 0) break;
+    }
+    ::fchmod(draft, old.st_mode & ACCESSPERMS);
+  }
   file.commit();
   text_ = std::move(text);
 }

@@ -21,7 +21,7 @@ class FileWatcher {
   std::optional<std::string> poll();
   // Whether it was there, and has since been missing or empty for longer than a save takes.
   bool has_gone() const;
-  // Writes the file whole, with the permissions that it has, and through any link to it.
+  // Writes the file whole, with the group and mode that it has, and through any link to it.
   void save(std::string text);
 
   // As last read or saved.

@@ -2,8 +2,9 @@
 
 #include <set>
 
-#include "live/shot_file/item_matching.h"
 #include "live/shot_file/shot_document.h"
+#include "shading/shot/item_matching.h"
+#include "shading/shot/light_settings.h"
 
 namespace ferry {
 namespace {
@@ -28,6 +29,17 @@ bool is_list_of_objects(const std::optional<Json>& value) {
   return value && value->is_array() && std::ranges::all_of(*value, &Json::is_object);
 }
 
+// The page has a slider for each number of these lists. Returns what they were, or else null.
+Json separate_numbers(const std::string& key, const std::optional<Json>& old) {
+  if (key == "barn_doors") return old.value_or(Json(DoorSettings{}.angles));
+  if (key == "rotation") return old.value_or(Json{0, 0, 0});
+  return key == "size" ? old.value_or(Json()) : Json();
+}
+
+bool is_like(const std::optional<Json>& value, const Json& list) {
+  return list.is_array() && value && value->is_array() && value->size() == list.size();
+}
+
 }  // namespace
 
 JsonMerge::JsonMerge(const Json& base, const Json& ours, const Json& theirs, Winner winner)
@@ -42,7 +54,7 @@ JsonMerge::Value JsonMerge::merge(const Value& base, const Value& ours, const Va
   if (theirs == base) return ours;
   if (ours && has_keys(theirs) && !has_keys(ours) && !has_keys(base)) {
     Json keyed = *theirs;
-    Json& first = keyed[at_first_key(keyed, Json::json_pointer())];
+    Json& first = keyed[at_shown_key(keyed, Json::json_pointer(), std::numeric_limits<int>::min())];
     first = merge(base, ours, std::make_optional(first)).value_or(first);
     return std::make_optional(std::move(keyed));
   }
@@ -64,20 +76,33 @@ Json JsonMerge::merge_objects(const Value& base, const Json& ours, const Json& t
   const Value their_values = std::make_optional(theirs);
   Json merged = Json::object();
   for (const std::string& key : keys) {
-    if (Value value =
-            merge(value_of(base, key), value_of(our_values, key), value_of(their_values, key)))
+    const Value old = value_of(base, key);
+    const Value our = value_of(our_values, key);
+    const Value their = value_of(their_values, key);
+    if (const Json numbers = separate_numbers(key, old);
+        is_like(our, numbers) && is_like(their, numbers)) {
+      for (size_t i = 0; i < numbers.size(); ++i) {
+        merged[key][i] = merge(std::make_optional(numbers[i]), std::make_optional((*our)[i]),
+                               std::make_optional((*their)[i]))
+                             .value();
+      }
+    } else if (Value value = merge(key == "blockers" && !old && our && their
+                                       ? std::make_optional(Json::array())
+                                       : old,
+                                   our, their)) {
       merged[key] = std::move(*value);
+    }
   }
   return merged;
 }
 
-// The items are in their order. One that only ours has needs a name, since it might otherwise be
-// another version of one of theirs.
+// The items are in their order. A light that only ours has needs a name, since it might otherwise
+// be another version of one of theirs.
 Json JsonMerge::merge_lists(const Json& base, const Json& ours, const Json& theirs) {
   std::vector<Value> items;
   for (const Json& item : theirs) items.push_back(std::make_optional(item));
-  const ItemMatches our_places = match_items(base, ours);
-  const ItemMatches their_places = match_items(base, theirs);
+  const ItemMatches our_places = identify_items(base, ours);
+  const ItemMatches their_places = identify_items(base, theirs);
   std::set<size_t> followed;
   for (size_t index = 0; index < base.size(); ++index) {
     const std::optional<size_t> in_ours = our_places[index];
@@ -99,7 +124,9 @@ Json JsonMerge::merge_lists(const Json& base, const Json& ours, const Json& thei
   for (size_t index = 0; index < ours.size(); ++index) {
     if (followed.contains(index)) continue;
     const Json& item = ours[index];
-    if (!item.contains("name")) {
+    if (!item.contains("name") && !item.contains("type")) {
+      if (std::find(merged.begin(), merged.end(), item) == merged.end()) merged.push_back(item);
+    } else if (!item.contains("name")) {
       is_complete_ = false;
     } else if (const std::optional<size_t> twin = index_of_name(merged, item["name"])) {
       is_complete_ = is_complete_ && merged[*twin] == item;

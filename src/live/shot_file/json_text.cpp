@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "live/shot_file/item_matching.h"
+#include "shading/shot/item_matching.h"
 
 namespace ferry {
 namespace {
@@ -82,6 +82,17 @@ class Scanner {
     }
   }
 
+  // All that the text has, each with the space that must follow it.
+  std::string comments() const {
+    std::string comments;
+    for (size_t at = 0; (at = text_.find_first_of("\"/", at)) != text_.npos;) {
+      const size_t end = text_[at] == '"' ? end_of_string(at) : end_of_comment(at);
+      if (text_[at] == '/') comments.append(between(at, end)) += text_[at + 1] == '/' ? '\n' : ' ';
+      at = end;
+    }
+    return comments;
+  }
+
  private:
   size_t end_of_comment(size_t at) const {
     return text_[at + 1] == '/' ? text_.find_first_of("\r\n", at) : text_.find("*/", at + 2) + 2;
@@ -152,7 +163,8 @@ class Layout {
   void leave_comments_of(size_t index) {
     const Piece& piece = pieces[index];
     std::string comments;
-    for (const std::string& part : {piece.before, piece.before_comma, piece.after})
+    const std::string within = " " + Scanner(piece.key + piece.value).comments();
+    for (const std::string& part : {piece.before, within, piece.before_comma, piece.after})
       append(comments, part.substr(0, part.find_last_not_of(kSpace) + 1));
     std::string& next = index + 1 < pieces.size() ? pieces[index + 1].before : ending;
     if (comments.empty()) return;
@@ -233,7 +245,9 @@ struct Source {
 std::string rewritten(const Source& old, const Source& model) {
   if (old.json == model.json) return std::string(old.scanner.value_of(old.entry));
   if (old.json.is_primitive() || old.json.type() != model.json.type())
-    return std::string(model.scanner.value_of(model.entry));
+    return Scanner(old.scanner.value_of(old.entry))
+        .comments()
+        .append(model.scanner.value_of(model.entry));
 
   Layout layout(old.scanner, old.entry);
   const std::vector<Entry> models = model.scanner.entries_of(model.entry);
@@ -287,7 +301,8 @@ void set_json_text(std::string& text, const Json::json_pointer& path, std::strin
   const Entry container = scanner.find(path.parent_pointer());
   const std::vector<Entry> entries = scanner.entries_of(container);
   if (const auto old = std::ranges::find(entries, path.back(), &Entry::key); old != entries.end()) {
-    text.replace(old->value, old->end - old->value, value);
+    text.replace(old->value, old->end - old->value,
+                 Scanner(scanner.value_of(*old)).comments().append(value));
     return;
   }
   Layout layout(scanner, container);
@@ -296,6 +311,17 @@ void set_json_text(std::string& text, const Json::json_pointer& path, std::strin
     layout.pieces[0].key.insert(0, "\n  ");
     layout.ending.insert(0, "\n");
   }
+  text.replace(container.value, container.end - container.value, layout.text_of(layout.pieces));
+}
+
+void erase_json_text(std::string& text, const Json::json_pointer& path) {
+  const Scanner scanner(text);
+  const Entry container = scanner.find(path.parent_pointer());
+  Layout layout(scanner, container);
+  const auto old = std::ranges::find(layout.entries, path.back(), &Entry::key);
+  FERRY_ASSERT(old != layout.entries.end());
+  layout.leave_comments_of(old - layout.entries.begin());
+  layout.pieces.erase(layout.pieces.begin() + (old - layout.entries.begin()));
   text.replace(container.value, container.end - container.value, layout.text_of(layout.pieces));
 }
 

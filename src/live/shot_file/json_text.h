@@ -14,9 +14,12 @@ nlohmann::json parse_json_text(std::string_view text);
 std::string_view json_text_at(std::string_view text, const nlohmann::json::json_pointer& path);
 
 // Replaces the value at `path`. If there is none, it is added at the end of its object or list,
-// which must exist.
+// which must exist. Comments within the old value go before the new one.
 void set_json_text(std::string& text, const nlohmann::json::json_pointer& path,
                    std::string_view value);
+
+// Takes out the entry at `path`, which must exist. Its comments stay.
+void erase_json_text(std::string& text, const nlohmann::json::json_pointer& path);
 
 // Makes the text mean what `model` does, by changing only the values that differ. An item of a
 // list of objects keeps its comments wherever it moves (item_matching.h).

@@ -5,6 +5,7 @@
 #include "base/error.h"
 #include "live/shot_file/json_text.h"
 #include "live/shot_file/shot_document.h"
+#include "shading/shot/keyframes.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {
@@ -15,22 +16,84 @@ using Path = Json::json_pointer;
 
 constexpr double kSizeOverDistance = 0.1;
 
-size_t count_named(const Shot& shot, const std::string& name) {
-  return std::ranges::count(shot.lights, name, &Light::name);
+void at_each_key(Json& value, const auto& visit) {
+  if (!value.contains("keys")) return visit(value);
+  for (Json& one : value["keys"]) visit(one);
+}
+
+// Those of lights that are off at this frame too, and of those that were deleted from a print.
+std::set<std::string> names_in_use(const Json& document, const Shot& shot) {
+  std::set<std::string> names;
+  for (const Light& light : shot.lights) names.insert(light.name);
+  for (const auto& light : member(document, "lights").items()) {
+    names.insert(light.key());
+    if (const Json& name = member(light.value(), "name"); name.is_string()) names.insert(name);
+  }
+  for (const auto& light : member(member(document, std::string(kPrintedKey)), "lights").items())
+    names.insert(light.key());
+  return names;
 }
 
 std::string with_light(std::string text, const Shot& shot, std::string light,
                        const std::string& stem) {
+  const Json document = parse_json_text(text);
+  const std::set<std::string> names = names_in_use(document, shot);
   std::string name = stem;
-  for (int number = 2; count_named(shot, name) > 0; ++number)
-    name = fmt::format("{} {}", stem, number);
-  if (!parse_json_text(light).contains("keys"))
-    set_json_text(light, Path("/name"), Json(name).dump());
-  const Json lights = member(parse_json_text(text), "lights");
+  for (int number = 2; names.contains(name); ++number) name = fmt::format("{} {}", stem, number);
+  Json values = parse_json_text(light);
+  at_each_key(values, [&](Json& one) {
+    one.erase("id");
+    if (!one.empty()) one["name"] = name;
+  });
+  set_json_values(light, to_json_text(values));
+  const Json& lights = member(document, "lights");
   if (lights.is_null()) set_json_text(text, Path("/lights"), "{}");
   set_json_text(text, Path("/lights") / (lights.is_array() ? std::to_string(lights.size()) : name),
                 light);
   return text;
+}
+
+// The light that the scene has under that key, before the file changes it, or null.
+Json scenes_light(const Json& document, const std::string& key, const WorkingCopy::Read& read) {
+  Json bare = Json::object();
+  for (const char* part : {"base", "shutter", "source_choices", "camera"}) {
+    if (document.contains(part)) bare[part] = document[part];
+  }
+  const LoadedShot scenes = read(bare.dump());
+  for (size_t index = 0; index < scenes.origins.size(); ++index) {
+    const Light& light = scenes.shot.lights[index];
+    const std::string& id = scenes.origins[index].id;
+    if ((id.empty() ? light.name : id) == key) return Json::parse(light_to_json(light));
+  }
+  return nullptr;
+}
+
+// The whole light that a change by name makes of `light`, with all the change's keys. At a frame
+// that has no such light, it is {}.
+Json changed_light(Json light, const Json& change) {
+  at_each_key(light, [&](Json& old) {
+    Json changed = change;
+    at_each_key(changed, [&](Json& values) {
+      if (values.contains("type")) return;
+      Json whole = values.is_null() || old.is_null() ? Json::object() : old;
+      if (!whole.empty()) whole.update(values);
+      values = std::move(whole);
+    });
+    old = std::move(changed);
+  });
+  return light;
+}
+
+// A printed light as it is seen, with what the file says of it that reading has folded away.
+Json printed_light(const Light& light, const Json& stated) {
+  if (stated.contains("keys")) return stated;
+  Json values = Json::parse(light_to_json(light));
+  if (stated.contains("rotation")) values.erase("matrix");
+  for (const auto& [key, value] : stated.items()) {
+    if (value.is_string() || has_keys(value) || (!values.contains(key) && key != "motion"))
+      values[key] = value;
+  }
+  return values;
 }
 
 }  // namespace
@@ -66,55 +129,54 @@ std::string with_new_light(std::string text, const Shot& shot, const std::string
                     fmt::format(R"({{"type": "{}", "name": "", {}}})", type, keys.at(type)), type);
 }
 
-std::string with_copied_light(std::string text, const Shot& shot, size_t index) {
-  const Light& light = shot.lights.at(index);
-  const Json lights = member(parse_json_text(text), "lights");
-  std::string copy(lights.is_array()
-                       ? json_text_at(text, Path("/lights") / index)
-                       : json_text_at(listed_lights({.lights = {light}}, lights), Path("/0")));
-  return with_light(std::move(text), shot, std::move(copy),
+std::string with_copied_light(std::string text, const LoadedShot& loaded, size_t index,
+                              const WorkingCopy::Read& read) {
+  const Light& light = loaded.shot.lights.at(index);
+  const Json document = parse_json_text(text);
+  const StatedLights lights(document, loaded);
+  const std::optional<Path> path = lights.path_of(index);
+  std::string copy;
+  if (!lights.are_listed()) {
+    const Json& changes = member(document, "lights");
+    const std::string& key = path->back();
+    Json whole = scenes_light(document, key, read);
+    if (const Json name = member(whole, "name");
+        name.is_string() && name != key && changes.contains(name.get<std::string>()))
+      whole = changed_light(std::move(whole), changes[name.get<std::string>()]);
+    if (changes.contains(key)) whole = changed_light(std::move(whole), changes[key]);
+    copy = to_json_text(whole);
+  } else if (loaded.origins[index].label) {
+    copy = to_json_text(printed_light(light, path ? document[*path] : Json()));
+  } else {
+    copy = json_text_at(text, path.value());
+  }
+  return with_light(std::move(text), loaded.shot, std::move(copy),
                     light.name.empty() ? "copy" : light.name + " copy");
 }
 
-std::string without_light(std::string text, const Shot& shot, size_t index,
+std::string without_light(std::string text, const LoadedShot& loaded, size_t index,
                           const WorkingCopy::Read& read) {
-  const Light& light = shot.lights.at(index);
-  Json document = parse_json_text(text);
-  // A shot may not have a setting for a group that has no light.
-  if (light.group != "default" &&
-      std::ranges::count(shot.lights, light.group, &Light::group) == 1 &&
-      std::ranges::count(shot.emitters, light.group, &EmitterSetting::group) == 0) {
-    while (const auto setting = index_of_name(member(document, "groups"), light.group))
-      document["groups"].erase(*setting);
-  }
-  Json& lights = document["lights"];
-  if (lights.is_array() || !can_be_a_key(light.name) || count_named(shot, light.name) > 1) {
-    if (!lights.is_array()) {
-      const std::string list = listed_lights(shot, lights);
-      set_json_text(text, Path("/lights"), list);
-      lights = parse_json_text(list);
-    }
-    lights.erase(index);
+  const Json before = parse_json_text(text);
+  const StatedLights lights(before, loaded);
+  if (!before.contains("lights")) set_json_text(text, Path("/lights"), "{}");
+  const Path path = lights.make_place(text, index);
+  if (!lights.are_listed() && !scenes_light(before, path.back(), read).is_null()) {
+    set_json_text(text, path, "null");
   } else {
-    if (lights.is_object()) lights.erase(light.name);
-    const Json scene =
-        document.contains("base") ? Json{{"base", document["base"]}} : Json::object();
-    if (count_named(read(scene.dump()), light.name) > 0) lights[light.name] = nullptr;
+    erase_json_text(text, path);
   }
+  if (is_valid_shot(text, read)) return text;
+
+  // A shot may not have a setting for a group that has no light at any frame.
+  Json document = parse_json_text(text);
+  document.emplace("groups", Json::parse(shot_to_json({.groups = loaded.shot.groups}))["groups"]);
+  at_each_key(document["groups"], [&](Json& groups) {
+    while (const std::optional<size_t> setting =
+               index_of_name(still_of(groups, loaded.frame), loaded.shot.lights.at(index).group))
+      groups.erase(*setting);
+  });
   set_json_values(text, to_json_text(document));
   return text;
-}
-
-std::string listed_lights(const Shot& shot, const Json& by_name) {
-  std::string list(json_text_at(shot_to_json(shot), Path("/lights")));
-  for (size_t index = 0; index < shot.lights.size(); ++index) {
-    for (const auto& [key, value] : member(by_name, shot.lights[index].name).items()) {
-      const bool is_animated = value.contains("keys") && key != "rotation";
-      if (value.is_string() || is_animated)
-        set_json_text(list, Path() / index / key, to_json_text(value));
-    }
-  }
-  return list;
 }
 
 }  // namespace ferry

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "live/shot_file/item_matching.h"
+#include "shading/shot/item_matching.h"
 
 namespace ferry {
 

@@ -1,22 +1,32 @@
 #pragma once
 
-#include <nlohmann/json.hpp>
 #include <optional>
 
-// Finds values, lights and groups in the JSON of a valid shot file.
+#include "shading/shot/item_matching.h"
+
+// Finds and sets values in the JSON of a valid shot file, as it is at the frame that is shown.
 namespace ferry {
 
-// Null if there is none.
-const nlohmann::json& member(const nlohmann::json& object, const std::string& key);
+// Has each animated value as it is at that frame.
+nlohmann::json still_of(const nlohmann::json& json, double frame);
 
-// A still shows each animated value at its first key, so that is the place to change.
-nlohmann::json::json_pointer at_first_key(const nlohmann::json& document,
-                                          nlohmann::json::json_pointer path);
-
-// Whether a file can change the light of that name by its name.
-inline bool can_be_a_key(const std::string& name) { return !name.empty() && name != "keys"; }
+// If the value at `path` has keys, this is the path of the last that the frame has reached, or
+// else of the first.
+nlohmann::json::json_pointer at_shown_key(const nlohmann::json& document,
+                                          nlohmann::json::json_pointer path, double frame);
 
 // Of the last item with that name, which is the one that counts.
 std::optional<size_t> index_of_name(const nlohmann::json& list, const nlohmann::json& name);
+
+// Makes an object of `text` show these values at that frame, and keeps every other key of theirs.
+// A number that is between two keys gets a new one. `document` is the text before any changes.
+void set_values(std::string& text, const nlohmann::json& document,
+                const nlohmann::json::json_pointer& object, const nlohmann::json& values,
+                double frame);
+
+// The same for the items of `emitters` or `groups` that `changes` names. It adds those that it
+// needs.
+void set_named_items(std::string& text, const nlohmann::json& document, const std::string& part,
+                     const nlohmann::json& changes, double frame);
 
 }  // namespace ferry

@@ -6,10 +6,8 @@
 
 #include "base/error.h"
 #include "live/shot_file/json_text.h"
-#include "live/shot_file/light_edits.h"
 #include "live/shot_file/shot_document.h"
 #include "shading/lights/light_groups.h"
-#include "shading/shot/keyframes.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {
@@ -22,27 +20,8 @@ using Path = Json::json_pointer;
 constexpr std::array kParts{"camera", "lights", "emitters", "groups"};
 // Those that are lists whose items it knows by their names.
 constexpr std::array kNamedParts{"emitters", "groups"};
-// Where a base's document has the file's `lights`, if those are changes by name and not a list.
-constexpr const char* kByName = "lights by name";
-
-// The text of a document from which the parts that are left to the scene have been erased.
-std::string file_text_of(Json values) {
-  if (values.contains(kByName)) values.emplace("lights", values[kByName]);
-  values.erase(kByName);
-  return to_json_text(values);
-}
-
-// What the page shows of a document, which is each animated value at its first key.
-Json still_of(const Json& document) {
-  return at_frame(document, std::numeric_limits<int>::min(), shot_fields::Place("the shot"));
-}
-
-bool is_valid(const std::string& text, const WorkingCopy::Read& read) try {
-  read(text);
-  return true;
-} catch (const BadInput&) {
-  return false;
-}
+// The values of a light that the page changes in part, though it sends them whole.
+constexpr std::array kCompoundValues{"barn_doors", "blockers"};
 
 void check_values(const Json& values) {
   if (!values.is_object() && !values.is_null()) throw BadInput("a change must be an object");
@@ -80,42 +59,15 @@ void take_back(Json& object, const Json& file, const Json& changes) {
   }
 }
 
-void set_values(std::string& text, const Json& document, const Path& object, const Json& values) {
-  for (const auto& value : values.items()) {
-    const Path path = at_first_key(document, at_first_key(document, object) / value.key());
-    if (value.key() == "blockers") {  // The list may have comments, which must stay.
-      Json whole = parse_json_text(text);
-      whole[path] = value.value();
-      set_json_values(text, to_json_text(whole));
-    } else {
-      set_json_text(text, path, to_json_text(value.value()));
-    }
-  }
-}
-
-void set_named_items(std::string& text, const Json& document, const char* part,
-                     const Json& changes) {
-  const Path list = at_first_key(document, Path() / part);
-  size_t count = document[list].size();
-  for (const auto& item : changes.items()) {
-    std::optional<size_t> index = index_of_name(document[list], item.key());
-    if (!index) {
-      index = count++;
-      set_json_text(text, list / *index, to_json_text({{"name", item.key()}}));
-    }
-    set_values(text, document, list / *index, item.value());
-  }
-}
-
 // As `take_back`, for each item that `changes` names in one of kNamedParts.
-void take_back_named_items(Json& document, const Json& file, const char* part,
-                           const Json& changes) {
-  const auto list = [&](const Json& of) { return at_first_key(of, Path() / part); };
+void take_back_named_items(Json& document, const Json& file, const char* part, const Json& changes,
+                           double frame) {
+  const auto list = [&](const Json& of) { return at_shown_key(of, Path() / part, frame); };
   for (const auto& change : changes.items()) {
     const auto path_in = [&](const Json& of) -> std::optional<Path> {
-      const std::optional<size_t> index = index_of_name(of[list(of)], change.key());
+      const std::optional<size_t> index = index_of_name(still_of(of[part], frame), change.key());
       if (!index) return std::nullopt;
-      return at_first_key(of, list(of) / *index);
+      return at_shown_key(of, list(of) / *index, frame);
     };
     const Json plain = {{"name", change.key()}};
     const std::optional<Path> stated = path_in(file);
@@ -130,48 +82,44 @@ void take_back_named_items(Json& document, const Json& file, const char* part,
   }
 }
 
-bool have_their_own_names(const Json& changes, const Json& lights) {
-  for (const auto& change : changes.items()) {
-    const std::string name = lights[std::stoul(change.key())].value("name", "");
-    const auto has_it = [&](const Json& light) { return member(light, "name") == name; };
-    if (!can_be_a_key(name) || std::count_if(lights.begin(), lights.end(), has_it) > 1)
-      return false;
-  }
-  return true;
-}
-
-void set_lights_by_name(std::string& text, const Json& document, const Json& changes) {
-  const Json file = {{"lights", member(document, kByName)}};
-  if (file["lights"].is_null() && !changes.empty()) set_json_text(text, Path("/lights"), "{}");
-  for (const auto& change : changes.items()) {
-    const std::string name = document["lights"][std::stoul(change.key())]["name"];
-    if (!file["lights"].contains(name)) set_json_text(text, Path("/lights") / name, "{}");
-    set_values(text, file, Path("/lights") / name, change.value());
+// A value that is set to the very one that was printed would pass for one that is not edited.
+void hold_printed_values(std::string& text, const Json& document, const Path& checksums,
+                         const Json& values) {
+  if (!document.contains(checksums)) return;
+  const Json own = checksums_of(values);
+  for (const auto& [key, checksum] : own.items()) {
+    if (member(document[checksums], key) == checksum) set_json_text(text, checksums / key, R"("")");
   }
 }
 
 }  // namespace
 
-WorkingCopy::WorkingCopy(std::string text, const Shot& shot) {
-  Base base{.document = parse_json_text(text)};
-  base.text = std::move(text);
-  if (member(base.document, "lights").is_object()) {
-    base.document[kByName] = base.document["lights"];
-    base.document.erase("lights");
-  }
+bool is_valid_shot(const std::string& text, const WorkingCopy::Read& read) try {
+  read(text);
+  return true;
+} catch (const BadInput&) {
+  return false;
+}
+
+WorkingCopy::WorkingCopy(std::string text, const LoadedShot& loaded) {
+  const Shot& shot = loaded.shot;
+  Json document = parse_json_text(text);
+  std::map<std::string, std::string> inherited;
   const auto text_of_part = [&](const std::string& key) -> std::string {
-    if (key == "camera") return "{}";
-    if (key == "lights") return listed_lights(shot, member(base.document, kByName));
+    if (key == "camera" || key == "lights") return "{}";
     if (key == "emitters" && shot.emitters.empty()) return "[]";
     return std::string(json_text_at(
         shot_to_json({.groups = shot.groups, .emitters = shot.emitters}), Path() / key));
   };
   for (const std::string key : kParts) {
-    if (base.document.contains(key)) continue;
-    base.inherited[key] = text_of_part(key);
-    base.document[key] = Json::parse(base.inherited[key]);
+    if (document.contains(key)) continue;
+    inherited[key] = text_of_part(key);
+    document[key] = Json::parse(inherited[key]);
   }
-  base_ = std::make_shared<const Base>(std::move(base));
+  StatedLights lights(document, loaded);
+  base_ =
+      std::make_shared<const Base>(Base{std::move(text), std::move(document), std::move(inherited),
+                                        std::move(lights), loaded.scene->id, loaded.frame});
 }
 
 void WorkingCopy::change(const Json& patch) {
@@ -187,7 +135,7 @@ void WorkingCopy::change(const Json& patch) {
       check_values(values);
       const size_t index = std::strtoul(item.c_str(), nullptr, 10);
       const bool is_a_light =
-          std::to_string(index) == item && index < base_->document["lights"].size();
+          std::to_string(index) == item && index < base_->lights.values().size();
       if (part == "lights" && !is_a_light) throw BadInput("the shot has no light {:.20}", item);
     }
   }
@@ -198,15 +146,16 @@ void WorkingCopy::change(const Json& patch) {
 bool WorkingCopy::rebase(const WorkingCopy& saved, const std::string& text, const Read& read,
                          JsonMerge::Winner winner) {
   const WorkingCopy edited(text, read(text));
-  if (winner == JsonMerge::Winner::kTheirs)
-    drop_changes_that_conflict(still_of(saved.base_->document), still_of(edited.base_->document));
-  if (base_->text == saved.base_->text) return carry_changes_to(text, read);
+  const bool has_merged_all = merge_changes(*saved.base_, *edited.base_, winner);
+  if (base_->text == saved.base_->text) return carry_changes_to(text, read) && has_merged_all;
 
   // To have no change for a light is not to have deleted the file's, so those merge key by key.
   Json ours = base_->document;
-  for (const auto& [name, change] : member(saved.base_->document, kByName).items()) {
-    ours.emplace(kByName, Json::object());
-    if (change.is_object() && !change.contains("type")) ours[kByName].emplace(name, Json::object());
+  if (!base_->lights.are_listed() && !saved.base_->lights.are_listed()) {
+    for (const auto& [name, change] : saved.base_->document["lights"].items()) {
+      if (change.is_object() && !change.contains("type"))
+        ours["lights"].emplace(name, Json::object());
+    }
   }
   const JsonMerge merge(saved.base_->document, ours, edited.base_->document, winner);
   Json values = merge.result();
@@ -223,38 +172,59 @@ bool WorkingCopy::rebase(const WorkingCopy& saved, const std::string& text, cons
       values.erase(part);
   }
   std::string merged = text;
-  set_json_values(merged, file_text_of(std::move(values)));
-  const bool fits = merged == text || is_valid(merged, read);
-  return carry_changes_to(fits ? merged : text, read) && fits && merge.is_complete();
+  set_json_values(merged, to_json_text(values));
+  const bool fits = merged == text || is_valid_shot(merged, read);
+  return carry_changes_to(fits ? merged : text, read) && fits && merge.is_complete() &&
+         has_merged_all;
 }
 
-void WorkingCopy::drop_changes_that_conflict(const Json& before, const Json& after) {
+bool WorkingCopy::merge_changes(const Base& before, const Base& after, JsonMerge::Winner winner) {
+  const auto give_way = [&](Json& values, const Json& then, const Json& now) {
+    if (winner == JsonMerge::Winner::kTheirs) values = without_conflicts(values, then, now);
+  };
+  const auto shown = [](const Base& base, const char* part) {
+    return still_of(base.document[part], base.frame);
+  };
   if (changes_.contains("camera"))
-    changes_["camera"] = without_conflicts(changes_["camera"], before["camera"], after["camera"]);
-  const ItemMatches earlier = match_items(still_of(base_->document["lights"]), before["lights"]);
-  const ItemMatches later = match_items(before["lights"], after["lights"]);
+    give_way(changes_["camera"], shown(before, "camera"), shown(after, "camera"));
+  bool is_complete = true;
+  const ItemMatches earlier = identify_items(base_->lights.values(), before.lights.values());
+  const ItemMatches later = identify_items(before.lights.values(), after.lights.values());
   for (const auto& light : changes_["lights"].items()) {
-    const std::optional<size_t> then = earlier.at(std::stoul(light.key()));
-    const std::optional<size_t> now = then ? later[*then] : std::nullopt;
-    if (!then || !now) continue;
-    light.value() =
-        without_conflicts(light.value(), before["lights"][*then], after["lights"][*now]);
+    const std::optional<size_t> old_index = earlier.at(std::stoul(light.key()));
+    const std::optional<size_t> new_index = old_index ? later[*old_index] : std::nullopt;
+    if (!old_index || !new_index) continue;
+    const Json& then = before.lights.values()[*old_index];
+    const Json& now = after.lights.values()[*new_index];
+    Json merged = Json::object();
+    for (const char* key : kCompoundValues) {
+      if (!light.value().contains(key) || !now.contains(key)) continue;
+      Json ours = then;
+      ours[key] = light.value()[key];
+      const JsonMerge merge(then, ours, now, winner);
+      if (member(then, key) == now[key] || merge.result()[key] != now[key])
+        merged[key] = merge.result()[key];
+      is_complete = is_complete && merge.is_complete();
+    }
+    give_way(light.value(), then, now);
+    light.value().update(merged);
   }
   for (const char* part : kNamedParts) {
     for (const auto& item : changes_[part].items()) {
-      const auto setting = [&](const Json& document) {
-        const std::optional<size_t> index = index_of_name(document[part], item.key());
-        return index ? document[part][*index] : Json();
+      const auto setting = [&](const Json& list) {
+        const std::optional<size_t> index = index_of_name(list, item.key());
+        return index ? list[*index] : Json();
       };
-      item.value() = without_conflicts(item.value(), setting(before), setting(after));
+      give_way(item.value(), setting(shown(before, part)), setting(shown(after, part)));
     }
   }
   drop_empty_objects(changes_);
+  return is_complete;
 }
 
 bool WorkingCopy::carry_changes_to(const std::string& text, const Read& read) {
-  const Shot shot = read(text);
-  WorkingCopy next(text, shot);
+  const LoadedShot loaded = read(text);
+  WorkingCopy next(text, loaded);
   const ItemMatches places = lights_in(next);
   bool has_kept_all = true;
 
@@ -266,7 +236,7 @@ bool WorkingCopy::carry_changes_to(const std::string& text, const Read& read) {
       has_kept_all = false;
     }
   }
-  std::set<std::string_view> groups = group_names(shot);
+  std::set<std::string_view> groups = group_names(loaded.shot);
   for (const auto& emitter : member(changes_, "emitters").items()) {
     next.changes_["emitters"][emitter.key()] = emitter.value();
     if (const Json& group = member(emitter.value(), "group"); group.is_string())
@@ -280,7 +250,7 @@ bool WorkingCopy::carry_changes_to(const std::string& text, const Read& read) {
     }
   }
   *this = std::move(next);
-  if (is_valid(this->text(), read)) return has_kept_all;
+  if (is_valid_shot(this->text(), read)) return has_kept_all;
   keep_changes_that_pass(read);
   return false;
 }
@@ -296,7 +266,7 @@ void WorkingCopy::keep_changes_that_pass(const Read& read) {
       } else {
         changed.change({{object.parent_pointer().back(), {{object.back(), values}}}});
       }
-      if (is_valid(changed.text(), read)) changes_ = std::move(changed.changes_);
+      if (is_valid_shot(changed.text(), read)) changes_ = std::move(changed.changes_);
     }
   };
   if (wanted.contains("camera")) try_each(Path("/camera"));
@@ -305,27 +275,32 @@ void WorkingCopy::keep_changes_that_pass(const Read& read) {
   }
 }
 
-void WorkingCopy::take_back_to(const WorkingCopy& saved, const Json& patch) {
+void WorkingCopy::take_back_to(const WorkingCopy& saved, const Json& patch, const Read& read) {
   if (base_->text == saved.base_->text) return;
   Base base = *base_;
   const Json& file = saved.base_->document;
-  const auto item = [](const Json& document, const char* part, size_t index) {
-    return at_first_key(document, at_first_key(document, Path() / part) / index);
+  const auto take_back_at = [&](const Path& own, const Path& stated, const Json& changes) {
+    const auto values_in = [&](const Json& of, const Path& path) {
+      return of.contains(path) ? of[at_shown_key(of, path, base.frame)] : Json::object();
+    };
+    Json values = values_in(base.document, own);
+    take_back(values, values_in(file, stated), changes);
+    if (values != values_in(base.document, own))
+      base.document[at_shown_key(base.document, own, base.frame)] = std::move(values);
   };
-  if (patch.contains("camera")) {
-    take_back(base.document[at_first_key(base.document, Path("/camera"))],
-              file[at_first_key(file, Path("/camera"))], patch["camera"]);
-  }
-  const ItemMatches places = patch.contains("lights") ? lights_in(saved) : ItemMatches();
-  for (const auto& light : member(patch, "lights").items()) {
-    const size_t index = std::stoul(light.key());
-    if (const std::optional<size_t> place = places.at(index)) {
-      take_back(base.document[item(base.document, "lights", index)],
-                file[item(file, "lights", *place)], light.value());
+  if (patch.contains("camera")) take_back_at(Path("/camera"), Path("/camera"), patch["camera"]);
+  if (patch.contains("lights") && base.lights.are_listed() == saved.base_->lights.are_listed()) {
+    const ItemMatches places = lights_in(saved);
+    for (const auto& light : patch["lights"].items()) {
+      const size_t index = std::stoul(light.key());
+      const std::optional<size_t> place = places.at(index);
+      const std::optional<Path> own = base.lights.path_of(index);
+      const std::optional<Path> stated = place ? saved.base_->lights.path_of(*place) : std::nullopt;
+      if (own && stated) take_back_at(*own, *stated, light.value());
     }
   }
   for (const char* part : kNamedParts)
-    take_back_named_items(base.document, file, part, member(patch, part));
+    take_back_named_items(base.document, file, part, member(patch, part), base.frame);
   if (base.document == base_->document) return;
 
   std::erase_if(base.inherited, [&](const auto& part) {
@@ -336,9 +311,10 @@ void WorkingCopy::take_back_to(const WorkingCopy& saved, const Json& patch) {
   }
   Json values = base.document;
   for (const auto& part : base.inherited) values.erase(part.first);
-  base.text = saved.base_->text;
-  set_json_values(base.text, file_text_of(std::move(values)));
-  base_ = std::make_shared<const Base>(std::move(base));
+  std::string text = saved.base_->text;
+  set_json_values(text, to_json_text(values));
+  // It has the same lights in the same order, so the changes still fit.
+  base_ = WorkingCopy(text, read(text)).base_;
 }
 
 void WorkingCopy::take_layout_of(const WorkingCopy& other) {
@@ -351,46 +327,44 @@ void WorkingCopy::take_layout_of(const WorkingCopy& other) {
 std::string WorkingCopy::text() const {
   std::string text = base_->text;
   const Json& document = base_->document;
-  const Json& lights = member(changes_, "lights");
-  const bool goes_by_name =
-      base_->inherited.contains("lights") && have_their_own_names(lights, document["lights"]);
   for (const auto& [key, value] : base_->inherited) {
-    if (changes_.contains(key) && !(key == "lights" && goes_by_name))
-      set_json_text(text, Path() / key, value);
+    if (changes_.contains(key)) set_json_text(text, Path() / key, value);
   }
-  set_values(text, document, Path("/camera"), member(changes_, "camera"));
-  if (goes_by_name) {
-    set_lights_by_name(text, document, lights);
-  } else {
-    for (const auto& light : lights.items())
-      set_values(text, document, Path("/lights") / light.key(), light.value());
+  const Json& camera = member(changes_, "camera");
+  set_values(text, document, Path("/camera"), camera, base_->frame);
+  hold_printed_values(text, document, Path() / std::string(kPrintedKey) / "camera", camera);
+  for (const auto& light : member(changes_, "lights").items()) {
+    const size_t index = std::stoul(light.key());
+    const Path path = base_->lights.make_place(text, index);
+    set_values(text, document, path, light.value(), base_->frame);
+    hold_printed_values(text, document, base_->lights.checksums_path_of(index), light.value());
   }
   for (const char* part : kNamedParts)
-    set_named_items(text, document, part, member(changes_, part));
+    set_named_items(text, document, part, member(changes_, part), base_->frame);
   return text;
 }
 
 ItemMatches WorkingCopy::lights_in(const WorkingCopy& other) const {
-  if (base_ == other.base_) {
-    ItemMatches same(base_->document[at_first_key(base_->document, Path("/lights"))].size());
-    std::iota(same.begin(), same.end(), size_t{0});
-    return same;
-  }
-  return match_items(still_of(base_->document["lights"]),
-                     still_of(other.base_->document["lights"]));
+  if (base_ != other.base_)
+    return identify_items(base_->lights.values(), other.base_->lights.values());
+  ItemMatches same(base_->lights.values().size());
+  std::iota(same.begin(), same.end(), size_t{0});
+  return same;
+}
+
+ItemMatches WorkingCopy::shown_lights_in(const WorkingCopy& other) const {
+  if (base_ == other.base_) return lights_in(other);
+  const auto shown = [](const WorkingCopy& copy) {
+    Json lights = copy.base_->lights.values();
+    for (const auto& light : member(copy.changes_, "lights").items())
+      lights[std::stoul(light.key())].update(light.value());
+    return lights;
+  };
+  return identify_items(shown(*this), shown(other));
 }
 
 Json WorkingCopy::stated_light(size_t index) const {
-  const Json& document = base_->document;
-  Json light;
-  const auto take_values = [&](const Path& object) {
-    const Path path = at_first_key(document, object);
-    for (const auto& value : document[path].items())
-      light[value.key()] = document[at_first_key(document, path / value.key())];
-  };
-  take_values(Path("/lights") / index);
-  if (const Path named = Path() / kByName / light.value("name", ""); document.contains(named))
-    take_values(named);
+  Json light = base_->lights.values().at(index);
   for (const auto& value : member(member(changes_, "lights"), std::to_string(index)).items())
     light[value.key()] = value.value();
   return light;

@@ -4,9 +4,9 @@
 #include <memory>
 #include <nlohmann/json.hpp>
 
-#include "live/shot_file/item_matching.h"
 #include "live/shot_file/json_merge.h"
-#include "shading/shot/shot.h"
+#include "live/shot_file/stated_lights.h"
+#include "shading/shot/item_matching.h"
 
 namespace ferry {
 
@@ -21,10 +21,10 @@ namespace ferry {
 // a file.
 class WorkingCopy {
  public:
-  using Read = std::function<Shot(const std::string& text)>;
+  using Read = std::function<LoadedShot(const std::string& text)>;
 
-  // `shot` is what the text means. It has the lights and groups that the text leaves to the scene.
-  WorkingCopy(std::string text, const Shot& shot);
+  // `loaded` is what the text means, with the lights and groups that it leaves to the scene.
+  WorkingCopy(std::string text, const LoadedShot& loaded);
 
   // Throws BadInput if the patch is not of the form above. Whether the result is a valid shot is
   // for the reader of `text` to say.
@@ -36,33 +36,44 @@ class WorkingCopy {
   // makes a text for which `read` throws BadInput. If the winner is ours, no change gives way.
   bool rebase(const WorkingCopy& saved, const std::string& text, const Read& read,
               JsonMerge::Winner winner = JsonMerge::Winner::kTheirs);
+  // The scene has been read again, and may have other lights. Returns what `rebase` does.
+  bool follow_scene(const Read& read) { return carry_changes_to(std::string(base_->text), read); }
+  const std::string& scene() const { return base_->scene; }
   // Gives each value that the patch takes back the one that `saved` has. That matters if this copy
   // has gone back to an earlier file.
-  void take_back_to(const WorkingCopy& saved, const nlohmann::json& patch);
+  void take_back_to(const WorkingCopy& saved, const nlohmann::json& patch, const Read& read);
   // Keeps every value, and takes the comments and the layout from the other's file.
   void take_layout_of(const WorkingCopy& other);
 
-  // The file with the changes made. A value that has keys is changed at its first key.
+  // The file with the changes made. A value that has keys is changed at the shown frame.
   std::string text() const;
   const nlohmann::json& changes() const { return changes_; }
   // A light as the file states it, with the changes made.
   nlohmann::json stated_light(size_t index) const;
   // Where each of its lights is among the other's.
   ItemMatches lights_in(const WorkingCopy& other) const;
+  // The same, by their values with the changes made, which the other may have in its text.
+  ItemMatches shown_lights_in(const WorkingCopy& other) const;
 
  private:
   struct Base {
     std::string text;
     nlohmann::json document;  // It has each part that can change, even if the text has not.
     std::map<std::string, std::string> inherited;  // The text of each of those that it had to add.
+    StatedLights lights;
+    std::string scene;
+    double frame;
   };
 
-  void drop_changes_that_conflict(const nlohmann::json& before, const nlohmann::json& after);
+  // Returns false if it had to drop a change that the file does not overrule.
+  bool merge_changes(const Base& before, const Base& after, JsonMerge::Winner winner);
   bool carry_changes_to(const std::string& text, const Read& read);
   void keep_changes_that_pass(const Read& read);
 
   std::shared_ptr<const Base> base_;
   nlohmann::json changes_ = nlohmann::json::object();
 };
+
+bool is_valid_shot(const std::string& text, const WorkingCopy::Read& read);
 
 }  // namespace ferry

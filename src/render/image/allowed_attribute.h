@@ -4,8 +4,17 @@
 #include <string_view>
 
 #include "render/image/image.h"
+#include "shading/shot/shot.h"
 
 namespace ferry {
+
+// Adds what a shot goes without to what its scene does.
+inline std::string allowed_in(std::string_view scenes, const Shot& shot) {
+  std::string allowed(scenes);
+  if (shot.lacks_motion && allowed.find("motion=") == allowed.npos)
+    allowed += allowed.empty() ? "motion=1" : ",motion=1";
+  return allowed;
+}
 
 // Records in an image's header what its scene was baked without, as `SceneIndex::allowed` has it.
 // The image of a scene that lacks nothing has no such attribute.

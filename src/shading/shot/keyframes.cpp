@@ -71,7 +71,8 @@ Json between(const Json& from, const Json& to, double past, double span, Course 
 
 Json value_at(const Json& keys, double frame, const Place& place, Course course) {
   const std::map<int, const Json*> by_frame = read_keys(keys, place);
-  const auto after = by_frame.upper_bound(static_cast<int>(std::floor(min(frame, 0x1p31 - 1))));
+  const auto after =
+      by_frame.upper_bound(static_cast<int>(std::floor(clamp(frame, -0x1p31, 0x1p31 - 1))));
   if (after == by_frame.begin()) return *after->second;
   const auto [start, value] = *std::prev(after);
   if (start == frame || after == by_frame.end()) return *value;

@@ -136,6 +136,7 @@ void describe(Is<LightBlocker> auto& blocker, auto& field) {
 // All but its "type".
 void describe(Is<Light> auto& light, auto& field) {
   field("name", light.name, {});
+  unless_usual(field, "id", light.id, "");
   field("group", light.group, {});
   std::visit([&](auto& source) { describe(source, field); }, light.source);
   unless_usual(field, "exposure", light.exposure, 0, {-32, 32});

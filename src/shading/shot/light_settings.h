@@ -192,6 +192,8 @@ struct Light {
   float specular = 1;            // and this that of all other lobes. The camera sees neither.
   std::vector<LightKey> motion;  // At even steps of time. The last is as the shutter closes.
   std::vector<LightBlocker> blockers;
+  // Tells it from others of its name, at every frame. It is empty if its name does that.
+  std::string id;
 };
 
 // Its position or its centre, which for a mesh is the mean of its positions; or else zero.

@@ -4,14 +4,20 @@
 
 #include <map>
 #include <nlohmann/json.hpp>
+#include <set>
 
 #include "base/hash.h"
 #include "shading/shot/field_rules.h"
+#include "shading/shot/item_matching.h"
 
 namespace ferry {
 namespace {
 
 using Json = nlohmann::json;
+
+// The parts of a shot whose values follow the scene one by one. The rest are its "settings".
+constexpr std::array kRecords{"camera", "filter", "fog"};
+constexpr std::array kLists{"lights", "emitters", "groups", "objects", "materials"};
 
 // A program that rewrites the file may spell 1 as 1.0.
 Json with_real_numbers(Json value) {
@@ -21,40 +27,92 @@ Json with_real_numbers(Json value) {
   return value;
 }
 
-std::string checksum_of(const Json& value) {
+// An id stands for itself, since two of a million would have one checksum.
+Json checksum_of(const std::string& key, const Json& value) {
+  if (key == "id") return value;
   return fmt::format("{:08x}", static_cast<uint32_t>(hash_text(with_real_numbers(value).dump())));
 }
 
-Json checksums_of(const Json& record) {
-  Json checksums = Json::object();
-  for (const auto& [key, value] : record.items()) checksums[key] = checksum_of(value);
-  return checksums;
-}
-
-Json edits_in(const Json& record, const Json& checksums) {
-  Json edits = Json::object();
-  for (const auto& [key, value] : record.items()) {
-    if (checksums.value(key, Json()) != checksum_of(value)) edits[key] = value;
+void keep_only_edits(Json& record, const Json& checksums) {
+  for (const auto& [key, checksum] : checksums.items()) {
+    if (record.contains(key) && checksum == checksum_of(key, record[key])) record.erase(key);
   }
-  return edits;
 }
 
-// A light goes by its name, and the second of one name as "name 2".
-std::vector<std::string> labels_of(const Json& lights) {
+std::string text_at(const Json& item, const char* key) {
+  const Json& text = member(item, key);
+  return text.is_string() ? text.get<std::string>() : "";
+}
+
+// The checksums of an item are under its name, and those of the second of one name under "name 2".
+std::vector<std::string> labels_of(const Json& items) {
   std::map<std::string, int> counts;
+  for (const Json& item : items) counts[text_at(item, "name")] = 0;
   std::vector<std::string> labels;
-  for (const Json& light : lights) {
-    const Json name = light.value("name", Json());
-    const std::string label = name.is_string() ? name.get<std::string>() : "";
-    const int count = ++counts[label];
-    labels.push_back(count == 1 ? label : fmt::format("{} {}", label, count));
+  for (const Json& item : items) {
+    const std::string name = text_at(item, "name");
+    std::string label = name;
+    int& count = counts[name];
+    while (count > 0 && counts.contains(label)) label = fmt::format("{} {}", name, ++count);
+    count = max(count, 1);
+    labels.push_back(std::move(label));
   }
   return labels;
 }
 
-Json edited_light(Json scenes, const Json& files, const Json& checksums) {
-  const Json edits = edits_in(files, checksums);
-  if (edits.contains("type")) return files;
+// The label under which each of the scene's items was printed, or else one that is free.
+std::vector<std::string> labels_in_scene(const Json& scenes, const Json& printed) {
+  std::map<std::string, std::string> by_id;
+  for (const auto& [label, checksums] : printed.items()) by_id[text_at(checksums, "id")] = label;
+  std::vector<std::string> labels = labels_of(scenes);
+  for (size_t i = 0; i < labels.size(); ++i) {
+    const std::string id = text_at(scenes[i], "id");
+    const bool was_printed_with_no_id =
+        printed.contains(labels[i]) && !printed[labels[i]].contains("id");
+    if (id.empty() || (was_printed_with_no_id && !by_id.contains(id))) continue;
+    labels[i] = by_id.contains(id) ? by_id[id] : id;
+  }
+  return labels;
+}
+
+// Which of the file's items each printed one has become. Those that share a name and have no id
+// are told apart by their values.
+std::map<std::string, size_t> items_by_label(const Json& files, const Json& printed) {
+  struct Kin {
+    std::set<std::pair<size_t, std::string>> labels;  // By length first, which is as printed.
+    std::vector<size_t> items;
+    Json checksums = Json::array();
+  };
+  std::map<std::string, Kin> by_identity;
+  const auto kin_of = [&](const Json& checksums) -> Kin& {
+    return by_identity[checksums.value("id", checksums.value("name", checksum_of("name", "")))
+                           .dump()];
+  };
+  for (const auto& [label, checksums] : printed.items())
+    kin_of(checksums).labels.emplace(label.size(), label);
+  for (size_t item = 0; item < files.size(); ++item) {
+    Json checksums = checksums_of(files[item]);
+    Kin& kin = kin_of(checksums);
+    kin.items.push_back(item);
+    kin.checksums.push_back(std::move(checksums));
+  }
+  std::map<std::string, size_t> items;
+  for (const auto& [identity, kin] : by_identity) {
+    Json then = Json::array();
+    for (const auto& label : kin.labels) then.push_back(printed[label.second]);
+    const bool is_alone = then.size() == 1 && kin.items.size() == 1;
+    const ItemMatches matches = is_alone ? ItemMatches{0} : match_items(then, kin.checksums);
+    for (size_t i = 0; const auto& label : kin.labels) {
+      if (const std::optional<size_t> now = matches[i++]) items[label.second] = kin.items[*now];
+    }
+  }
+  return items;
+}
+
+Json edited_item(Json scenes, const Json& files, const Json& checksums) {
+  Json edits = files;
+  keep_only_edits(edits, checksums);
+  if (edits.contains("type") || edits.contains("keys")) return files;
   for (const auto& [key, checksum] : checksums.items()) {
     if (!files.contains(key)) scenes.erase(key);
   }
@@ -62,28 +120,48 @@ Json edited_light(Json scenes, const Json& files, const Json& checksums) {
   return scenes;
 }
 
-// A printed light is there while the scene has it, unless it has been deleted from the file.
-Json edited_lights(const Json& scenes, const Json& files, const Json& checksums) {
-  const std::vector<std::string> in_scene = labels_of(scenes);
-  const std::vector<std::string> in_file = labels_of(files);
-  std::map<std::string_view, const Json*> current;
-  for (size_t i = 0; i < scenes.size(); ++i) current[in_scene[i]] = &scenes[i];
+// A printed item is there while the scene has it, unless it has been deleted from the file. The
+// edits of a setting hold even when the scene has none. The scene's items keep their order, and
+// each of the others stays before the printed one that follows it in the file.
+std::vector<LightOrigin> follow_list(Json& files, const Json& scenes, const Json& printed) {
+  const std::vector<std::string> labels = labels_in_scene(scenes, printed);
+  const std::map<std::string, size_t> items = items_by_label(files, printed);
+  std::vector<bool> is_in_scene(files.size());
+  for (const std::string& label : labels) {
+    if (items.contains(label)) is_in_scene[items.at(label)] = true;
+  }
+  for (const auto& [label, item] : items) {
+    if (is_in_scene[item]) continue;
+    const Json plain = {{"name", member(files[item], "name")}};
+    files[item] = edited_item(plain, files[item], printed[label]);
+    if (files[item] == plain || printed[label].contains("type")) files[item] = nullptr;
+  }
 
-  Json lights = Json::array();
-  for (size_t i = 0; i < files.size(); ++i) {
-    const std::string& label = in_file[i];
-    if (!checksums.contains(label)) {
-      lights.push_back(files[i]);
-    } else if (current.contains(label)) {
-      lights.push_back(edited_light(*current[label], files[i], checksums[label]));
+  Json list = Json::array();
+  std::vector<LightOrigin> origins;
+  const auto add_others_before = [&](size_t end) {
+    size_t item = end;
+    while (item > 0 && !is_in_scene[item - 1]) --item;
+    for (; item < end; ++item) {
+      if (files[item].is_null()) continue;
+      list.push_back(std::exchange(files[item], nullptr));
+      origins.push_back({.item = item});
     }
-    current.erase(label);
+  };
+  for (size_t i = 0; i < labels.size(); ++i) {
+    const std::string& label = labels[i];
+    if (const auto item = items.find(label); item != items.end()) {
+      add_others_before(item->second);
+      list.push_back(edited_item(scenes[i], files[item->second], printed[label]));
+      origins.push_back({.item = item->second, .label = label});
+    } else if (!printed.contains(label)) {
+      list.push_back(scenes[i]);
+      origins.push_back({.label = label});
+    }
   }
-  for (size_t i = 0; i < scenes.size(); ++i) {
-    if (current.contains(in_scene[i]) && !checksums.contains(in_scene[i]))
-      lights.push_back(scenes[i]);
-  }
-  return lights;
+  add_others_before(files.size());
+  files = std::move(list);
+  return origins;
 }
 
 bool holds_only_objects(const Json& json) {
@@ -91,7 +169,20 @@ bool holds_only_objects(const Json& json) {
          std::all_of(json.begin(), json.end(), [](const Json& item) { return item.is_object(); });
 }
 
+std::string checksums_of_list(const Json& items) {
+  std::vector<std::string> lines = labels_of(items);
+  for (size_t i = 0; i < lines.size(); ++i)
+    lines[i] = fmt::format("\n      {}: {}", Json(lines[i]).dump(), checksums_of(items[i]).dump());
+  return fmt::format("{{{}}}", fmt::join(lines, ","));
+}
+
 }  // namespace
+
+Json checksums_of(const Json& record) {
+  Json checksums = Json::object();
+  for (const auto& [key, value] : record.items()) checksums[key] = checksum_of(key, value);
+  return checksums;
+}
 
 std::string printed_shot(Shot shot, const std::string& name) {
   const bool is_animated = shot.source_shutter.has_value();
@@ -100,38 +191,43 @@ std::string printed_shot(Shot shot, const std::string& name) {
   std::string text = shot_to_file_text(shot);
   if (!is_animated) return text;
 
-  const Json printed = Json::parse(text);
-  const std::vector<std::string> labels = labels_of(printed["lights"]);
-  std::vector<std::string> lights;
-  for (size_t i = 0; i < labels.size(); ++i) {
-    lights.push_back(fmt::format("\n    {}: {}", Json(labels[i]).dump(),
-                                 checksums_of(printed["lights"][i]).dump()));
-  }
+  Json settings = Json::parse(text);
+  std::vector<std::string> parts;
+  const auto add = [&](const char* part, const std::string& checksums) {
+    parts.push_back(fmt::format("\n    \"{}\": {}", part, checksums));
+    settings.erase(part);
+  };
+  for (const char* part : kRecords) add(part, checksums_of(settings[part]).dump());
+  for (const char* part : kLists) add(part, checksums_of_list(settings[part]));
+  add("settings", checksums_of(settings).dump());
   text.erase(text.rfind("\n}"));
   if (!name.empty()) text += fmt::format(",\n  \"base\": {}", Json(name).dump());
-  return text + fmt::format(",\n  \"{}\": {{\"camera\": {}, \"lights\": {{{}}}}}\n}}\n",
-                            kPrintedKey, checksums_of(printed["camera"]).dump(),
-                            fmt::join(lights, ","));
+  return text + fmt::format(",\n  \"{}\": {{{}}}\n}}\n", kPrintedKey, fmt::join(parts, ","));
 }
 
-std::optional<std::string> following_the_scene(std::string_view text, const std::string& source,
-                                               const Shot& defaults, const ShotFinder& find_base) {
-  if (text.find(kPrintedKey) == std::string_view::npos) return std::nullopt;
+FollowedShot following_the_scene(std::string_view text, const std::string& source,
+                                 const Shot& scenes) {
   Json file = Json::parse(text, nullptr, /*allow_exceptions=*/true, /*ignore_comments=*/true);
-  if (!file.contains(kPrintedKey)) return std::nullopt;
-  const Json printed = file[std::string(kPrintedKey)];
-  if (!holds_only_objects(printed) || !holds_only_objects(printed.value("lights", Json::object())))
+  const Json printed = std::move(file[std::string(kPrintedKey)]);
+  const auto is_sound = [&](const char* list) {
+    return !printed.contains(list) || holds_only_objects(printed[list]);
+  };
+  if (!holds_only_objects(printed) || !std::ranges::all_of(kLists, is_sound))
     (shot_fields::Place(source) / kPrintedKey).fail("must be as `ferry shot` wrote it, or deleted");
 
-  if (file.contains("camera") && printed.contains("camera"))
-    file["camera"] = edits_in(file["camera"], printed["camera"]);
-  if (file.contains("lights") && file["lights"].is_array() && printed.contains("lights")) {
-    const Json base = file.value("base", Json());
-    const Json scene =
-        Json::parse(shot_to_file_text(base.is_string() ? find_base(base) : defaults));
-    file["lights"] = edited_lights(scene["lights"], file["lights"], printed["lights"]);
+  keep_only_edits(file, member(printed, "settings"));
+  for (const char* part : kRecords) {
+    if (file.contains(part)) keep_only_edits(file[part], member(printed, part));
   }
-  return file.dump();
+  const Json scene = Json::parse(shot_to_file_text(scenes));
+  FollowedShot followed;
+  for (const std::string part : kLists) {
+    if (!member(file, part).is_array() || !printed.contains(part)) continue;
+    std::vector<LightOrigin> origins = follow_list(file[part], member(scene, part), printed[part]);
+    if (part == "lights") followed.origins = std::move(origins);
+  }
+  followed.text = file.dump();
+  return followed;
 }
 
 }  // namespace ferry

@@ -1,14 +1,15 @@
 #pragma once
 
+#include <nlohmann/json_fwd.hpp>
 #include <optional>
 #include <string>
 #include <string_view>
 
 #include "shading/shot/shot_json.h"
 
-// A shot that is printed from one frame of an animated file must not hold the camera and the lights
-// at that frame. So it has a checksum of each of their values, which tells what has been edited
-// since. The rest goes on following the scene. See journal/printed-shots.md.
+// A shot that is printed from one frame of an animated file must not hold anything at that frame.
+// So it has a checksum of each of its values, which tells what has been edited since. The rest goes
+// on following the scene. See journal/printed-shots.md.
 namespace ferry {
 
 inline constexpr std::string_view kPrintedKey = "printed";
@@ -16,10 +17,24 @@ inline constexpr std::string_view kPrintedKey = "printed";
 // The text of a shot file. `name` is that of the scene's shot, or empty for its first.
 std::string printed_shot(Shot shot, const std::string& name);
 
-// Returns a shot file's text with the scene's camera and lights wherever it still has the printed
-// ones, or nothing if it has no checksums. `parse_shot` must have accepted the text. Throws
-// BadInput.
-std::optional<std::string> following_the_scene(std::string_view text, const std::string& source,
-                                               const Shot& defaults, const ShotFinder& find_base);
+// What `printed` has for a camera, a light or another record with these values.
+nlohmann::json checksums_of(const nlohmann::json& record);
+
+// Where a shot file states one of the lights of the shot that it means.
+struct LightOrigin {
+  std::string id;                    // As in Light.
+  std::optional<size_t> item;        // In the file's list of lights, if it is there.
+  std::optional<std::string> label;  // Under which `printed` has its checksums, or would have.
+};
+
+struct FollowedShot {
+  std::string text;
+  std::vector<LightOrigin> origins;  // Without their ids. None unless the file lists its lights.
+};
+
+// Gives a printed shot the scene's values wherever it still has the printed ones. `parse_shot` must
+// have accepted the text. Throws BadInput.
+FollowedShot following_the_scene(std::string_view text, const std::string& source,
+                                 const Shot& scenes);
 
 }  // namespace ferry

@@ -82,6 +82,9 @@ struct Shot {
   // The part of the time that the scene's, camera's and lights' keys span which the picture shows.
   std::array<double, 2> shutter_range{0, 1};
   std::vector<EmitterSetting> emitters;
+  // What was chosen from an animated file, such as "camera=/Set/Closeup".
+  std::vector<std::string> source_choices;
+  bool lacks_motion = false;  // It asked for motion that its scene lacks, and that was allowed.
 
   Overscan overscan_in_use() const { return crop ? Overscan{} : overscan; }
   // The pixels to render. Inside Ferry they are counted from the top left of the overscan in use.

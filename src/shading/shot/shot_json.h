@@ -21,7 +21,7 @@ using ShotFinder = std::function<Shot(const std::string& name)>;
 // lights[3].radius. Unknown keys are errors. The result has passed `check_shot`. Values may have
 // keys (keyframes.h) only if a frame is given.
 Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults = {},
-                std::optional<int> frame = {}, const ShotFinder& find_base = {});
+                std::optional<double> frame = {}, const ShotFinder& find_base = {});
 
 // Reads a job's bare shot, which any version of Ferry may have recorded, in order to develop its
 // tiles. Unknown keys are passed over, and only the shape of the film is checked. Throws BadInput.

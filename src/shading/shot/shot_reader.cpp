@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <set>
 
-#include "base/units.h"
 #include "shading/lights/aim.h"
 #include "shading/lights/light_groups.h"
 #include "shading/shot/keyframes.h"
+#include "shading/shot/light_identity.h"
 #include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_json.h"
+#include "shading/shot/shot_size.h"
 #include "shading/shot/strict_json.h"
 
 namespace ferry {
@@ -319,27 +320,40 @@ void read(const Json& json, const Place& place, Light& light) {
   object.finish();
 }
 
-// Each of `changes` is for the lights of one name: null, a whole light, or some of their keys.
+// Each of `changes` is for the lights of one name, or the light with one id: null, a whole light,
+// or some of their keys. A light keeps the key by which it is changed, whatever it is named.
 void change_by_name(const Json& changes, const Place& place, std::vector<Light>& lights) {
+  for (const auto& change : changes.items()) {
+    if (change.key().find(kMarkOfAnId) == std::string::npos) continue;
+    identify_lights(lights);
+    break;
+  }
   std::set<std::string> found;
-  const auto apply = [&](const std::string& name, const Json& change, Light& light) {
-    const Place its_place = place / name;
+  const auto apply = [&](const std::string& key, const Json& change, Light& light) {
+    const Place its_place = place / key;
+    const std::string own_key = change.contains("type") ? key : key_of(light);
     if (change.contains("type")) {
       light = {};
-      light.name = name;
-      return read(change, its_place, light);
+      light.name = key;
+      read(change, its_place, light);
+    } else {
+      ObjectReader object(change, its_place);
+      read_keys(object, its_place, light);
+      object.refuse_unknown_keys();
     }
-    ObjectReader object(change, its_place);
-    read_keys(object, its_place, light);
-    object.refuse_unknown_keys();
+    light.id = light.name == own_key ? "" : own_key;
   };
   for (Light& light : std::exchange(lights, {})) {
-    if (const auto change = changes.find(light.name); change != changes.end()) {
-      const bool is_first = found.insert(light.name).second;
-      if (change->is_null() || (change->contains("type") && !is_first)) continue;
-      apply(change.key(), *change, light);
+    bool stays = true;
+    const bool has_id = !light.id.empty() && light.id != light.name;
+    for (const auto& change :
+         {changes.find(light.name), has_id ? changes.find(light.id) : changes.end()}) {
+      if (change == changes.end()) continue;
+      const bool is_first = found.insert(change.key()).second;
+      if (change->is_null() || (change->contains("type") && !is_first)) stays = false;
+      if (stays) apply(change.key(), *change, light);
     }
-    lights.push_back(std::move(light));
+    if (stays) lights.push_back(std::move(light));
   }
   for (const auto& [name, change] : changes.items()) {
     if (found.contains(name) || change == Json::object()) continue;
@@ -350,6 +364,34 @@ void change_by_name(const Json& changes, const Place& place, std::vector<Light>&
     }
     apply(name, change, lights.emplace_back());
   }
+}
+
+// Collects the groups that `json` gives to anything at any of its keys.
+void collect_groups(const Json& json, std::set<std::string>& groups, bool is_a_group = false) {
+  if (json.is_string() && is_a_group) groups.insert(json);
+  if (!json.is_structured()) return;
+  for (auto item = json.begin(); item != json.end(); ++item)
+    collect_groups(*item, groups, is_a_group || (json.is_object() && item.key() == "group"));
+}
+
+// The setting of a group is no mistake if the group has a light at another frame.
+void forget_idle_groups(const std::set<std::string>& at_any_frame, Shot& shot) {
+  if (at_any_frame.empty() || shot.groups.empty()) return;
+  const std::set<std::string_view> in_use = group_names(shot);
+  std::erase_if(shot.groups, [&](const GroupSetting& group) {
+    return !in_use.contains(group.name) && at_any_frame.contains(group.name);
+  });
+}
+
+// A crop or an overscan that is left to the scene goes on showing the same part of the picture.
+void read_settings(const Json& document, ObjectReader& object, Shot& shot) {
+  Shot scaled{.width = shot.width, .height = shot.height};
+  scaled.crop = shot.crop;
+  scaled.overscan = shot.overscan;
+  shot_fields::describe(shot, object);
+  set_resolution(scaled, shot.width, shot.height);
+  if (!document.contains("crop")) shot.crop = scaled.crop;
+  if (!document.contains("overscan")) shot.overscan = scaled.overscan;
 }
 
 // A value that a file with a shutter gives is no longer the one whose motion the scene knew.
@@ -388,17 +430,19 @@ void follow_keys(const Json& keyed, double closing, const Place& place, Shot& sh
 }  // namespace
 
 Shot parse_shot(std::string_view json, const std::string& source, const Shot& defaults,
-                std::optional<int> frame, const ShotFinder& find_base) {
-  if (json.size() > kMaxShotBytes) {
-    throw BadInput("{}: a shot may be at most {}", source, format_size(kMaxShotBytes));
-  }
+                std::optional<double> frame, const ShotFinder& find_base) {
   const Place place(source);
   std::vector<Light> lights;
+  std::set<std::string> keyed_groups;
+  const auto note_groups = [&](const Json& part) {
+    if (frame && has_keys(part)) collect_groups(part, keyed_groups);
+  };
   const auto take_light = [&](const Json& item) {
     const size_t index = lights.size();
     if (index == kMaxEmitters) (place / "lights").fail("there may be at most {}", kMaxEmitters);
     const Place list = place / "lights";
     Light& light = lights.emplace_back();
+    note_groups(item);
     if (frame) {
       read(at_frame(item, *frame, list[index]), list[index], light);
     } else {
@@ -413,6 +457,11 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   if (document.is_object() && document.contains("keys"))
     (place / "keys").fail("a whole shot cannot have keys; give them to the values that change");
   const Json keyed_camera = document.is_object() ? document.value("camera", Json()) : Json();
+  for (const char* part : {"lights", "emitters"}) {
+    if (!document.contains(part)) continue;
+    if (document[part].contains("keys")) note_groups(document[part]);
+    std::for_each(document[part].begin(), document[part].end(), note_groups);
+  }
   if (frame) document = at_frame(document, *frame, place);
   const bool has_named_lights = document.contains("lights") && document["lights"].is_object();
   const Json named_lights = has_named_lights ? std::move(document["lights"]) : Json();
@@ -428,7 +477,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   object.find(kPrintedKey);
   if (document.contains("shutter") && document.contains("camera"))
     forget_motion(document["camera"], shot.camera.motion);
-  shot_fields::describe(shot, object);
+  read_settings(document, object, shot);
   double shutter = 0;
   object("shutter", shutter, {});
   if (shutter < 0 || shutter > 1) (place / "shutter").fail("must be from 0 to 1");
@@ -438,6 +487,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   object.finish();
   if (document.contains("lights")) shot.lights = std::move(lights);
   if (has_named_lights) change_by_name(named_lights, place / "lights", shot.lights);
+  forget_idle_groups(keyed_groups, shot);
   check_shot(shot, source);
   return shot;
 }

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "base/error.h"
+#include "base/units.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -118,6 +120,10 @@ class StrictBuilder final : public Json::json_sax_t {
 
 nlohmann::json parse_strict_json(std::string_view text, const std::string& source,
                                  const StreamedList& streamed) {
+  if (text.size() > kMaxShotBytes)
+    throw BadInput("{}: a shot may be at most {}", source, format_size(kMaxShotBytes));
+  // The library would take it for the end.
+  if (text.find('\0') != text.npos) throw BadInput("{}: has a zero byte, so it is no text", source);
   Json document;
   StrictBuilder builder(text, source, streamed, document);
   Json::sax_parse(text, &builder, Json::input_format_t::json, /*strict=*/true,

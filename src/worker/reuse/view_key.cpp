@@ -17,6 +17,7 @@ constexpr std::string_view kOfNoAccount[] = {
 std::string what_casts_see_of(Light light) {
   const Light plain;
   light.name = plain.name;
+  light.id = plain.id;
   light.source = plain.source;
   light.motion = plain.motion;
   light.blockers = plain.blockers;

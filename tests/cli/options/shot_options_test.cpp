@@ -55,6 +55,24 @@ TEST(ShotOptions, ASaveInMidSequenceChangesNoFrame) {
   EXPECT_EQ(shot_to_json(options.choose(shots, 2).shot), first);
 }
 
+TEST(ShotOptions, AFileThatGoesInMidSequenceKeepsItsShutter) {
+  const testing::TemporaryFolder folder;
+  write_file_atomically(folder / "pan.json", bytes_of(R"({"shutter": 1})"));
+  const ShotOptions options(folder / "pan.json");
+  EXPECT_EQ(options.import_options({}, 1).shutter, 1);
+  std::filesystem::remove(folder / "pan.json");
+  EXPECT_EQ(options.import_options({}, 2).shutter, 1);
+}
+
+// A parser that is quadratic in a list's length takes hours for this.
+TEST(ShotOptions, AVeryLongListIsReadInOnePass) {
+  const testing::TemporaryFolder folder;
+  const std::vector<std::string_view> items(3'000'000, "{}");
+  const std::string text = fmt::format(R"({{"lights": [{}], "shutter": 1}})", fmt::join(items, ","));
+  write_file_atomically(folder / "long.json", bytes_of(text));
+  EXPECT_EQ(ShotOptions(folder / "long.json").import_options({}).shutter, 1);
+}
+
 TEST(ShotOptions, AnImageIsReadOnceThoughOthersComeAndGo) {
   const testing::TemporaryFolder folder;
   write_file_atomically(folder / "flicker.json", bytes_of(R"({"lights": [

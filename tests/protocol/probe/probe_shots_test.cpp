@@ -107,8 +107,9 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
   };
   std::set<std::string> kinds;
   std::set<std::string> unseen;
-  // The first is only for people, and the others only for reading a shot file.
-  std::set<std::string> seen = {"lights.name", "source_shutter", "source_shutter_open"};
+  // The first two are only for people, and the others only for reading a shot file.
+  std::set<std::string> seen = {"lights.name",    "lacks_motion",   "lights.id",
+                                "source_choices", "source_shutter", "source_shutter_open"};
   for (const Shot& usual : shots) {
     check_shot(usual, "the probe");
     for (const Light& light : usual.lights) kinds.insert(kind_of(light));

@@ -35,6 +35,8 @@ class Editor:
             "emitters": [self.scene.emitter() for _ in range(one_of(0, 1, 3))],
             "source_shutter": one_of(0.5, 1),
             "source_shutter_open": one_of(0, -0.25),
+            "source_choices": one_of([], ["camera=/other"]),
+            "lacks_motion": one_of(False, True),
             "shutter_range": one_of((0, 1), (0.2, 0.6)),
         }
 

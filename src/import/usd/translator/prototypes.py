@@ -2,6 +2,7 @@
 
 import dataclasses
 import hashlib
+import itertools
 from collections.abc import Iterable
 
 import numpy
@@ -28,7 +29,7 @@ from geometry.volumes import Volume
 from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.light_motion import own_stretch
-from shot.lights import read_light, require_few_lights, require_room_for_lights
+from shot.lights import Light, read_light, require_few_lights, require_room_for_lights
 from shot.linking import Object
 from shot.visibility import Visibility, alike_instances
 from shutter import in_step
@@ -473,7 +474,15 @@ class SceneWriter:
                 require_room_for_lights(self._context, (len(space.lights) + len(transforms)) * (1 + transforms.shape[1] // 16))
                 if light.links and prototype.instance:
                     light = light.for_instance(prototype.instance, copies.prim.GetPath())
-                space.lights += [(light, placed) for placed in compose(*in_step(transform, transforms))]
+                space.lights += zip(_in_each_copy(light, copies, batch), compose(*in_step(transform, transforms)))
+
+
+def _in_each_copy(light: Light, copies: Copies, batch: Batch) -> Iterable[Light]:
+    path, root = str(copies.prim.GetPath()), str(copies.prototype.root)
+    if batch.ids is not None:
+        return (light.within(f"{path}#{number}", root) for number in batch.ids)
+    is_instance = copies.prim.IsInstance() and copies.prototype.instance
+    return itertools.repeat(light.within(f"{path}#", root) if is_instance else light)
 
 
 def _given(scope, prototype: Sdf.Path, primvars: dict):

@@ -38,17 +38,27 @@ function placedOver(point, shape, light, camera) {
     rotation: [degrees(Math.atan2(-y, Math.hypot(x, z))), degrees(Math.atan2(x, z)), 0]};
 }
 
-// An animated value is changed at its first key, which is the one that is shown.
+// An animated value is changed at the frame that is shown, as in live/shot_file/shot_document.h.
 function edited(stated, edit) {
   if (stated?.keys?.constructor !== Object) return edit(stated);
-  const [first] = Object.keys(stated.keys).sort((a, b) => a - b);
-  return {keys: {...stated.keys, [first]: edit(stated.keys[first])}};
+  const {frame} = session.state;
+  const frames = Object.keys(stated.keys).sort((a, b) => a - b);
+  const reached = frames.findLast((key) => key <= frame) ?? frames[0];
+  const value = edit(stated.keys[reached]);
+  const isBetween = (typeof value === 'number' || Array.isArray(value)) && frames[0] < frame && frame < frames.at(-1);
+  const spelled = (whole) => frames.find((key) => Number(key) === whole) ?? whole;
+  const changed = isBetween ? [Math.floor(frame), Math.ceil(frame)].map(spelled) : [reached];
+  return {keys: {...stated.keys, ...Object.fromEntries(changed.map((key) => [key, value]))}};
 }
+
+// One number of a list may have keys of its own.
+const withValue = (stated, value) => edited(stated, (old) =>
+  Array.isArray(old) && Array.isArray(value) ? value.map((x, i) => withValue(old[i], x)) : value);
 
 function withValues(blocker, values) {
   const entries = Object.entries(values).filter(([, value]) => value !== null);
   return edited(blocker, (keys) =>
-    ({...keys, ...Object.fromEntries(entries.map(([key, value]) => [key, edited(keys[key], () => value)]))}));
+    ({...keys, ...Object.fromEntries(entries.map(([key, value]) => [key, withValue(keys[key], value)]))}));
 }
 
 export function blockerControls(light, subject, pick) {

@@ -33,6 +33,8 @@ const view = {
   draggedRegion: null,
   pick: null,
   notice: null,
+  isSendingFinal: false,
+  gains: new Map(),  // What each emitter had when it was turned off.
   get light() {
     return allLights().find((light) => light.id === this.lightId);
   },
@@ -93,9 +95,13 @@ const hasSolo = () =>
   session.state.solo.length > 0 || session.state.soloed_light > 0 || session.state.soloed_emitter !== '';
 const soloNote = () => hasSolo() ? ', with all its lights: a solo is only for looking' : '';
 
-async function submitFinal() {
-  tell('sending the final to the queue', 'running');
-  if (await act('final')) tell(`the final is job ${session.state.final.job}${soloNote()}`, 'done');
+// The second click of a double click may come after the farm has answered the first.
+async function submitFinal({detail: clicks}) {
+  if (clicks > 1 || view.isSendingFinal) return;
+  update({isSendingFinal: true});
+  const isSent = await act('final');
+  update({isSendingFinal: false});
+  if (isSent) tell(`the final is job ${session.state.final.job}${soloNote()}`, 'done');
 }
 
 async function save() {
@@ -124,14 +130,16 @@ function clear() {
 }
 
 function showNotices() {
-  const {file, file_error: fileError, file_has_gone: hasGone, notice, progress} = session.state ?? {};
+  const {file, file_error: fileError, file_has_gone: hasGone, final_failure: failure, notice, progress} = session.state ?? {};
   const notices = [
     session.trouble && {text: session.trouble, kind: 'failed'},
     fileError && {text: `\`${fileError}\``, kind: 'failed'},
     hasGone && {text: `\`${file}\` is missing or empty. Save writes it again`, kind: 'paused'},
     notice && {text: notice, kind: 'paused'},
     progress?.trouble && {text: progress.trouble, kind: 'paused'},
-    view.notice,
+    view.isSendingFinal ? {text: 'sending the final to the queue', kind: 'running'} :
+        failure && {text: `the final was not queued: ${failure}`, kind: 'failed'},
+    view.notice?.text !== failure && view.notice,
   ];
   show(element('notices'), notices.filter(Boolean).map(({text, kind}) =>
     h('p', {class: `reason ${kind}`}, sentence(text))));
@@ -148,7 +156,8 @@ function redraw() {
   show(element('file'),
       h('span', {}, state.final !== null &&
           h('a', {class: 'link', href: state.final.url, target: '_blank', rel: 'noreferrer'}, `Job ${state.final.job}`)),
-      button('Send final', 'Queue the whole shot as it is now, at the file’s own size and samples', submitFinal),
+      button('Send final', 'Queue the whole shot as it is now, at the file’s own size and samples', submitFinal,
+          view.isSendingFinal),
       button('Undo', 'Ctrl+Z', () => act('undo'), !state.can_undo),
       button('Revert', 'Go back to what the file says', () => act('revert'), !state.unsaved),
       button('Save a copy…', 'Ctrl+Shift+S', saveCopy),

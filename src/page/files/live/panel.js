@@ -42,13 +42,17 @@ function emitterControls(emitter, group, {changes, sought}, view) {
   };
   const typed = document.activeElement.id === 'group' ? document.activeElement.value : emitter.group;
   const changed = changes.emitters?.[emitter.name];
+  const toggle = () => {
+    if (emitter.gain > 0) view.gains.set(emitter.id, emitter.gain);
+    const earlier = view.gains.get(emitter.id) ?? (changed?.gain === 0 ? null : 1);
+    change(subject({gain: emitter.gain > 0 ? 0 : earlier}));
+  };
   return h('div', {key: `controls-${emitter.id}`, class: 'light'},
       row('Gain', slider('Emitter gain', subject, 'gain', inStops(emitter.gain, 8)),
           tintInput('Emitter tint', subject, emitter.tint)),
       row('Group', h('input', {id: 'group', type: 'text', placeholder: 'default', '.value': typed, onchange: regroup})),
       h('div', {class: 'controls'}, soloButton(emitter),
-          h('button', {class: 'small', 'aria-pressed': String(emitter.gain === 0),
-            onclick: () => change(subject({gain: emitter.gain === 0 ? 1 : 0}))}, 'Off'),
+          h('button', {class: 'small', 'aria-pressed': String(emitter.gain === 0), onclick: toggle}, 'Off'),
           Boolean(changed) && h('button',
               {class: 'small', onclick: () => change({...subject(null), ...'group' in changed && leaving})}, 'Reset')));
 }

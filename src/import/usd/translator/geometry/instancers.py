@@ -48,6 +48,7 @@ class PointInstancer:
             count = len(next(iter(self._samples[name].values()), ()))
             if count != len(indices) and (count or name == "positions"):
                 raise ValueError(f"it has {len(indices)} protoIndices, but {count} {name}")
+        self._ids = instancer.GetIdsAttr().Get(context.time)
         self._is_carried = bool(scope.motion)
         self._motion = change_of_form(context, prim, scope, lambda at: at.instant)
         for name in POSES if self._motion else ():
@@ -76,6 +77,8 @@ class PointInstancer:
         stage.SetTimeCodesPerSecond(self._context.stage.usd.GetTimeCodesPerSecond())
         part = UsdGeom.PointInstancer.Define(stage, self._path)
         time = self._context.time
+        ids = numpy.asarray(self._ids)
+        has_ids = ids.shape == self._indices.shape
 
         def transforms_at(count, instant):
             transforms = part.ComputeInstanceTransformsAtTime(instant, time, part.ExcludeProtoXform)
@@ -90,7 +93,7 @@ class PointInstancer:
                 for when, array in samples.items():
                     part.GetPrim().GetAttribute(name).Set(self._chosen(array, batch), when)
             at = functools.partial(transforms_at, len(batch))
-            yield Batch(at(time), self._motion and dataclasses.replace(self._motion, at=at))
+            yield Batch(at(time), self._motion and dataclasses.replace(self._motion, at=at), ids[batch] if has_ids else batch)
 
     def _samples_of(self, attribute):
         """By their times, those that USD looks at. Of the one after this very time, it needs only that."""

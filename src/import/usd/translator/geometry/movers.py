@@ -28,6 +28,7 @@ class Batch:
 
     now: Array
     motion: Motion | None = None
+    ids: Array | None = None  # Of a point instancer's.
 
 
 def shutter_of(context: Context, scope: Scope) -> Shutter:

@@ -42,7 +42,7 @@ SKY_TURN = numpy.diag([-1.0, 1, -1])
 Y_TO_Z = numpy.array([[1.0, 0, 0], [0, 0, 1], [0, -1, 0]])
 
 
-@dataclasses.dataclass
+@dataclasses.dataclass(slots=True)
 class Light:
     """All that a light's prim says, for use after that is unloaded."""
 
@@ -62,12 +62,17 @@ class Light:
     shape: int | None = None
     own_axes: numpy.ndarray | None = None
     filters: Filters = dataclasses.field(default_factory=lambda: NO_FILTERS)
+    id: str = ""  # Within instances, the way to it through each of them. It is the same at every frame.
 
     @property
     def signature(self):
         """What an instance can change, by a connection or a colour space."""
         keys = self.keys | {"name": ""} | ({} if self.filters is NO_FILTERS else dataclasses.asdict(self.filters))
         return self.luminance, self.normalize, self.sizes, self.beam, keys, self.file and self.file["name"]
+
+    def within(self, instance: str, root: str) -> "Light":
+        """As one instance shows it, whose prototype was read from `root`."""
+        return dataclasses.replace(self, id=instance + (self.id or str(self.path)).removeprefix(root))
 
     def for_instance(self, first, instance):
         links = {key: link.for_instance(first, instance) for key, link in self.links.items()}
@@ -209,7 +214,7 @@ def place_lights(context, lights, objects):
             room += len(course) + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
             require_room_for_lights(context, room)
             keys = require_finite(keys) | light.keys | motion_keys(keys, course)
-            keys |= light.filters.keys_for(keys, course)
+            keys |= light.filters.keys_for(keys, course) | ({"id": light.id} if light.id else {})
             for key, link in light.links.items():
                 if (patterns := lists[key].patterns_for(link)) is not None:
                     keys[key] = patterns

@@ -1,11 +1,9 @@
-#include "live/shot_file/item_matching.h"
+#include "shading/shot/item_matching.h"
 
 #include <algorithm>
 #include <map>
 #include <unordered_map>
 #include <unordered_set>
-
-#include "live/shot_file/shot_document.h"
 
 namespace ferry {
 namespace {
@@ -128,7 +126,65 @@ class Matcher {
   std::vector<bool> is_taken_;
 };
 
+// The place of each item that has an id, or else a name, that no other has.
+std::map<std::string, size_t> places_by_identity(const Json& items) {
+  std::map<std::string, size_t> places;
+  std::vector<std::string> shared = {""};
+  for (size_t index = 0; index < items.size(); ++index) {
+    const Json& identity = member(items[index], items[index].contains("id") ? "id" : "name");
+    if (identity.is_string() && !places.emplace(identity, index).second) shared.push_back(identity);
+  }
+  for (const std::string& identity : shared) places.erase(identity);
+  return places;
+}
+
+// `counts` says how many of the old items have each value.
+bool is_surely_an_edit(const Json& old, const Json& now,
+                       const std::unordered_map<size_t, size_t>& counts) {
+  if (old.contains("id") && now.contains("id") && old["id"] != now["id"]) return false;
+  size_t changed = 0;
+  for (const auto& [key, value] : old.items()) {
+    if (key == "type" || key == "name" || key == "id") continue;
+    if (member(now, key) != value) {
+      ++changed;
+    } else if (counts.at(hash_of(key, value)) == 1) {
+      return true;
+    }
+  }
+  return changed <= 1;
+}
+
 }  // namespace
+
+const Json& member(const Json& object, const std::string& key) {
+  static const Json kNone;
+  return object.contains(key) ? object[key] : kNone;
+}
+
+ItemMatches identify_items(const Json& before, const Json& after) {
+  ItemMatches matches(before.size());
+  std::vector<bool> is_taken(after.size());
+  const std::map<std::string, size_t> places = places_by_identity(after);
+  for (const auto& [identity, old] : places_by_identity(before)) {
+    const auto now = places.find(identity);
+    if (now == places.end() || member(before[old], "type") != member(after[now->second], "type"))
+      continue;
+    matches[old] = now->second;
+    is_taken[now->second] = true;
+  }
+  std::unordered_map<size_t, size_t> counts;
+  for (const Json& item : before) {
+    for (const auto& value : item.items()) ++counts[hash_of(value.key(), value.value())];
+  }
+  const ItemMatches likely = match_items(before, after);
+  for (size_t old = 0; old < before.size(); ++old) {
+    const std::optional<size_t> now = likely[old];
+    if (!matches[old] && now && !is_taken[*now] &&
+        is_surely_an_edit(before[old], after[*now], counts))
+      matches[old] = now;
+  }
+  return matches;
+}
 
 ItemMatches match_items(const Json& before, const Json& after) {
   return Matcher(before, after).match();

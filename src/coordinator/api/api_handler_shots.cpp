@@ -1,0 +1,59 @@
+#include "coordinator/api/api_handler.h"
+#include "coordinator/jobs/job_requests.h"
+#include "render/shot_text.h"
+
+namespace ferry {
+namespace {
+
+// Ferry's own clients send the text of `shot_to_json`, which need not be parsed to know that it is
+// complete. A text that fails this test may be complete too.
+bool is_plainly_complete(std::string_view text) {
+  const auto has = [&](std::string_view part) { return text.find(part) != text.npos; };
+  return text.starts_with("{\n  \"resolution\": ") && has("\n  \"camera\": {") &&
+         has("\n  \"lights\": [") && has("\n  \"groups\": [") && has("\n  \"objects\": [") &&
+         has("\n  \"materials\": [") && !has("\"base\"") && !has("\"printed\"") &&
+         !has("\"shutter\"") && !has("\"keys\"");
+}
+
+}  // namespace
+
+// A job's shot is complete, so any other is first laid over the scene, as a shot file is.
+void ApiHandler::complete_shot(pb::SubmitRequest request, const Reply& reply) {
+  if (request.shot().size() > kMaxSubmittedShotBytes || is_plainly_complete(request.shot()))
+    return submit_frame(request, reply);
+  const auto order = std::make_shared<pb::SubmitRequest>(std::move(request));
+  using Text = std::shared_ptr<const ShotText>;
+
+  const auto lay = [this, order, reply](const Text& text,
+                                        const std::shared_ptr<const SceneIndex>& scene) {
+    context_.runtime.try_in(
+        Runtime::Pool::kCompute,
+        [order, text, scene] {
+          order->set_shot(shot_to_json(text->lay_over(scene->shots(), {}).shot));
+        },
+        lifetime_.guard(reply.catching([this, order, reply](const std::string& error) {
+          if (!error.empty()) throw BadInput("{}", error);
+          submit_frame(*order, reply);
+        })));
+  };
+  context_.runtime.offload(
+      Runtime::Pool::kCompute,
+      [order]() -> Text {
+        Text text = std::make_shared<const ShotText>(order->shot(), "the shot");
+        if (!text->is_complete() || text->has_any_keys()) return text;
+        // It keeps its text, by which a repeat of the request is known.
+        text->lay_over({{{"", "{}"}}}, {});
+        return nullptr;
+      },
+      lifetime_.guard(reply.catching([this, order, reply, lay](const Result<Text>& text) {
+        if (!text.value) throw BadInput("{}", text.error);
+        if (!*text.value) return submit_frame(*order, reply);
+        const pb::JobRecord* twin = board_.record_with_key(order->request_key());
+        const HeldScene& scene = twin != nullptr ? library_.find_kept(twin->scene())
+                                                 : library_.find_by_id(order->scene());
+        library_.load_index(scene.record().index(), reply,
+                            lifetime_.guard(std::bind_front(lay, *text.value)));
+      })));
+}
+
+}  // namespace ferry

@@ -1,0 +1,148 @@
+#include "render/shot_text.h"
+
+#include <fmt/format.h>
+
+#include "base/utf8.h"
+#include "scene/image_blob.h"
+#include "shading/shot/item_matching.h"
+#include "shading/shot/keyframes.h"
+#include "shading/shot/light_identity.h"
+#include "shading/shot/shot_images.h"
+#include "shading/shot/strict_json.h"
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+using shot_fields::Place;
+
+// Whoever made the scene must not be able to have this machine read a file, and upload it.
+Shot parse_scene_shot(const NamedShot& named) {
+  const std::string source = fmt::format("the scene's shot '{}'", as_plain_text(named.name));
+  Shot shot = parse_shot(named.json, source);
+  for_each_image(shot, [&](const std::string& image, ShotFile /*kind*/) {
+    if (parse_blob_reference(image)) return;
+    throw BadInput("{}: names the file {}, but a scene must bring its own images", source,
+                   as_plain_text(image));
+  });
+  return shot;
+}
+
+}  // namespace
+
+Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name) {
+  std::vector<std::string_view> names;
+  for (const NamedShot& named : scene_shots) {
+    if (named.name == name || as_utf8(named.name) == name) return parse_scene_shot(named);
+    names.push_back(named.name);
+  }
+  throw BadInput("--shot: the scene has no shot '{}'; choose {}one of: {}", name,
+                 name.ends_with(".json") ? "" : "a .json file or ", fmt::join(names, ", "));
+}
+
+ShotText::ShotText(std::string text, std::string source)
+    : text_(std::move(text)), source_(std::move(source)) {
+  const auto take = [&](const Json& light) { has_keyed_light_ |= has_keys(light); };
+  outline_ = std::make_shared<const Json>(parse_strict_json(text_, source_, {"lights", take}));
+}
+
+LaidShot ShotText::lay_over(std::span<const NamedShot> scene_shots, const Laying& laying) const {
+  if (scene_shots.empty()) throw BadInput("the scene has no shot to lay {} over", source_);
+  std::string base = laying.base.value_or(scene_shots.front().name);
+  if (const Json& own = member(outline(), "base"); own.is_string()) base = own;
+  Shot scenes = named_shot(scene_shots, base);
+  const bool lists_lights = member(outline(), "lights").is_array();
+  if (laying.wants_origins && !lists_lights) identify_lights(scenes.lights);
+
+  LaidShot laid{.frame = laying.frame.value_or(kBeforeAnyKey)};
+  const std::string source =
+      laying.frame ? fmt::format("{}, at frame {}", source_, laid.frame) : source_;
+  const auto parse = [&](std::string_view text) {
+    return parse_shot(text, source, scenes, laid.frame, [&](const std::string&) { return scenes; });
+  };
+  laid.shot = parse(text_);
+  if (laid.shot.source_shutter && outline().contains(kPrintedKey)) {
+    check_choices(scenes);
+    FollowedShot followed = following_the_scene(text_, source, scenes);
+    laid.shot = parse(followed.text);
+    laid.origins = std::move(followed.origins);
+  } else if (laying.wants_origins && lists_lights) {
+    for (size_t item = 0; item < laid.shot.lights.size(); ++item)
+      laid.origins.push_back({.item = item});
+  }
+  check_shutter(laying, laid.shot);
+
+  laid.shot.source_choices.clear();
+  laid.origins.resize(laying.wants_origins ? laid.shot.lights.size() : 0);
+  for (size_t i = 0; i < laid.origins.size(); ++i) laid.origins[i].id = laid.shot.lights[i].id;
+  for (Light& light : laid.shot.lights) light.id = std::string();
+  return laid;
+}
+
+bool ShotText::is_complete() const {
+  const auto has = [&](std::string_view key) { return outline().contains(key); };
+  constexpr std::array kAlwaysWritten{"resolution", "camera", "groups", "objects", "materials"};
+  return std::ranges::all_of(kAlwaysWritten, has) && member(outline(), "lights").is_array() &&
+         !has("base") && !has(kPrintedKey) && (has("source_shutter") || !has("shutter"));
+}
+
+bool ShotText::has_any_keys() const { return has_keyed_light_ || has_keys(outline()); }
+
+bool ShotText::is_animated() const {
+  constexpr std::array kSeen{"camera",  "fog",       "lights",  "emitters",     "groups",
+                             "objects", "materials", "shutter", "shutter_range"};
+  const auto is_keyed = [&](const char* part) { return has_keys(member(outline(), part)); };
+  return has_keyed_light_ || std::ranges::any_of(kSeen, is_keyed);
+}
+
+bool ShotText::moves_its_camera() const {
+  constexpr std::array kBlurred{"position", "look_at", "up", "fov", "orthographic_height", "shift"};
+  const Json& camera = member(outline(), "camera");
+  const auto is_keyed = [&](const char* key) { return has_keys(member(camera, key)); };
+  return camera.contains("keys") || std::ranges::any_of(kBlurred, is_keyed);
+}
+
+std::optional<double> ShotText::shutter_at(std::optional<double> frame) const {
+  const Place place(source_);
+  const Json shutter =
+      at_frame(member(outline(), "shutter"), frame.value_or(kBeforeAnyKey), place / "shutter");
+  if (shutter.is_number() && shutter >= 0 && shutter <= 1) return shutter.get<double>();
+  return {};
+}
+
+std::vector<std::string> ShotText::source_choices() const {
+  std::vector<std::string> choices;
+  for (const Json& choice : member(outline(), "source_choices")) {
+    if (choice.is_string()) choices.push_back(choice);
+  }
+  return choices;
+}
+
+// A print would otherwise follow another camera, or other lights, than those that it states.
+void ShotText::check_choices(const Shot& scenes) const {
+  for (const std::string& choice : source_choices()) {
+    if (std::ranges::count(scenes.source_choices, choice) > 0) continue;
+    throw BadInput(
+        "{}: was printed with --{:.200}, and the scene was not read so; read it so, or delete that "
+        "from \"source_choices\" to follow the scene as it is",
+        source_, as_plain_text(choice));
+  }
+}
+
+// A scene holds its source's motion over one shutter only.
+void ShotText::check_shutter(const Laying& laying, Shot& shot) const {
+  const std::optional<double> shutter = shutter_at(laying.frame);
+  if (!shutter || !shot.source_shutter || *shutter <= *shot.source_shutter * (1 + 1e-6) ||
+      moves_its_camera())
+    return;
+  const std::string place = source_ + ": shutter";
+  const std::string why = fmt::format(
+      "is {}, but the scene's animated file was read with a shutter of {}, which a shot can only "
+      "shorten; render from a USD stage itself, or give the camera keys",
+      *shutter, *shot.source_shutter);
+  if (!laying.on_lost_motion) throw BadInput("{}: {}", place, why);
+  laying.on_lost_motion(place, why);
+  shot.lacks_motion = true;
+}
+
+}  // namespace ferry

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <memory>
+#include <span>
+
+#include "scene/scene_index.h"
+#include "shading/shot/printed_shot.h"
+
+// The one way in which a shot is laid over a scene: for the commands, `ferry live` and the API
+// alike. See journal/one-way-to-lay-a-shot.md.
+namespace ferry {
+
+// Throws BadInput, which lists the shots that there are.
+Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name);
+
+inline constexpr double kBeforeAnyKey = std::numeric_limits<int>::min();
+
+struct LaidShot {
+  Shot shot;  // It has passed `check_shot`, and has nothing that serves only to lay a file over it.
+  std::vector<LightOrigin> origins;  // One for each light, if they were wanted.
+  double frame = kBeforeAnyKey;      // At which the file's keys were taken.
+};
+
+class ShotText {
+ public:
+  struct Laying {
+    std::optional<std::string> base;  // The scene's shot, if not its first or the file's `base`.
+    std::optional<double> frame;      // A still is at the first keys.
+    // It is told why the scene cannot move as the file asks, and throws unless that is allowed. If
+    // there is none, the shot is refused.
+    std::function<void(const std::string& place, const std::string& why)> on_lost_motion;
+    bool wants_origins = false;
+  };
+
+  // `source` is for messages. Throws BadInput if the text is not JSON.
+  ShotText(std::string text, std::string source);
+
+  // The images still go by the names that the file gives them. Throws BadInput.
+  LaidShot lay_over(std::span<const NamedShot> scene_shots, const Laying& laying) const;
+
+  // These tell what must be known before there is a scene. None of them checks the file.
+
+  // Its values, with an empty list for that of its lights.
+  const nlohmann::json& outline() const { return *outline_; }
+  // Whether it leaves nothing to a scene, as the text of a job's shot does.
+  bool is_complete() const;
+  bool has_any_keys() const;
+  // Whether it has keys for anything that is seen, and not just for the noise or the film.
+  bool is_animated() const;
+  bool moves_its_camera() const;
+  // Its own `shutter`, if it has one that is in range.
+  std::optional<double> shutter_at(std::optional<double> frame) const;
+  std::vector<std::string> source_choices() const;
+
+ private:
+  void check_choices(const Shot& scenes) const;
+  void check_shutter(const Laying& laying, Shot& shot) const;
+
+  std::string text_;
+  std::string source_;
+  bool has_keyed_light_ = false;
+  std::shared_ptr<const nlohmann::json> outline_;
+};
+
+}  // namespace ferry

@@ -1,0 +1,80 @@
+#include "render/shot_text.h"
+
+#include <gtest/gtest.h>
+
+#include <nlohmann/json.hpp>
+#include <random>
+
+namespace ferry {
+namespace {
+
+using Json = nlohmann::json;
+
+Shot laid(const std::string& text, const Shot& scenes) {
+  const NamedShot named{"default", shot_to_json(scenes)};
+  return ShotText(text, "shot.json").lay_over({&named, 1}, {.frame = 3}).shot;
+}
+
+Light lamp(double x, double y, const std::string& id = "") {
+  return {.name = "lamp", .source = PointLight{{x, y, 0}, Rgb::gray(1)}, .id = id};
+}
+
+Shot random_frame(std::mt19937& random) {
+  const auto draw = [&] { return static_cast<uint32_t>(random() % 3); };
+  Shot shot{.width = 8 + draw(), .source_shutter = 1};
+  shot.camera.fov = 30 + draw();
+  shot.fog.density = draw();
+  shot.shutter_range[0] = draw() / 4.0;
+  for (const std::string name : {"a", "b", "c"}) {
+    if (draw() > 0) shot.lights.push_back(lamp(draw(), draw(), "#" + name));
+    if (draw() > 0) shot.lights.push_back({name, PointLight{{1.0 * draw(), 0, 0}, Rgb::gray(1)}});
+    if (draw() > 0) shot.objects.push_back({.name = name, .holdout = draw() > 0});
+    if (draw() > 0) shot.materials.push_back({name});
+  }
+  return shot;
+}
+
+TEST(ShotText, AnUneditedPrintIsNoShotAtAnyFrame) {
+  std::mt19937 random(1);
+  for (int round = 0; round < 300; ++round) {
+    const std::string print = printed_shot(random_frame(random), "");
+    const Shot later = random_frame(random);
+    ASSERT_EQ(shot_to_json(laid(print, later)), shot_to_json(laid("{}", later))) << print;
+  }
+}
+
+TEST(ShotText, TwinsThatWerePrintedWithNoIdsFollowTheSceneThoughOneIsDeleted) {
+  Json print = Json::parse(
+      printed_shot({.lights = {lamp(0, 1), lamp(1, 1), lamp(2, 1)}, .source_shutter = 0}, ""));
+  print["lights"].erase(0);
+  print["lights"][1]["exposure"] = 1;
+  const Shot later{.lights = {lamp(0, 9, "#0"), lamp(1, 9, "#1"), lamp(2, 9, "#2")},
+                   .source_shutter = 0};
+  Shot expected{.lights = {lamp(1, 9), lamp(2, 9)}, .source_shutter = 0};
+  expected.lights[1].exposure = 1;
+  EXPECT_EQ(shot_to_json(laid(print.dump(), later)), shot_to_json(expected));
+}
+
+TEST(ShotText, APrintIsRefusedOverAnotherCameraThanItsOwn) {
+  const Shot closeup{.source_shutter = 0, .source_choices = {"camera=/closeup"}};
+  EXPECT_NO_THROW(laid(printed_shot(closeup, ""), closeup));
+  EXPECT_THROW(laid(printed_shot(closeup, ""), {.source_shutter = 0}), BadInput);
+}
+
+TEST(ShotText, TheScenesCropFollowsTheResolution) {
+  const Shot middle{.width = 8, .height = 8, .crop = PixelRect{2, 2, 6, 6}};
+  EXPECT_EQ(laid(R"({"resolution": [16, 4]})", middle).crop, (PixelRect{4, 1, 12, 3}));
+  EXPECT_EQ(laid(R"({"resolution": [16, 4], "crop": [0, 0, 1, 1]})", middle).crop,
+            (PixelRect{0, 0, 1, 1}));
+}
+
+TEST(ShotText, OnlyACameraThatMovesMayHaveALongerShutterThanTheScene) {
+  const auto with = [](const std::string& camera) {
+    laid(R"({"shutter": 1, "camera": {)" + camera + "}}", {.source_shutter = 0.5});
+  };
+  EXPECT_THROW(with(R"("focus_distance": {"keys": {"1": 1, "5": 2}})"), BadInput);
+  EXPECT_NO_THROW(with(R"("position": [{"keys": {"1": 1, "5": 2}}, 0, 0])"));
+}
+
+}  // namespace
+}  // namespace ferry
