@@ -1,6 +1,6 @@
 # A printed shot and an animated scene
 
-**Decision.** The printed shot of an animated file has a checksum of each value of its camera and lights. Values that still match follow the scene.
+**Decision.** The printed shot of an animated file has a checksum of each of its values. Values that still match follow the scene.
 **Date:** 2027-01-08. **Status:** in use.
 
 **The problem.** The README has an artist print a shot and edit it. Under `--frames` that file held the camera and the lights at the frame of the print, in silence.

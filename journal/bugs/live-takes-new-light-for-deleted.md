@@ -10,6 +10,6 @@ point light at the end, and save. The new light got the exposure, with no notice
 **Cause.** `match_items` knew a changed light by any value that few of the *unmatched* lights had. With one light left on each side, even its type was such a value.
 
 **Fix.** A value that an already matched light has too says nothing, and a value counts only under its own key. The deleted light's changes go to the
-`.unsaved.json` file, with a notice. A light of the same type and name that takes the very place of another is still taken for an edit of it.
+`.unsaved.json` file, with a notice. For one that takes the very place of another, see [live-knows-lights-by-place.md](live-knows-lights-by-place.md).
 
 **Test.** `live.ItemMatching.DoesNotTakeANewLightForOneThatWasDeletedElsewhere`.

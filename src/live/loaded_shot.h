@@ -21,7 +21,7 @@ struct LoadedShot {
   // The blobs of the images that it brings.
   std::shared_ptr<const std::vector<Bytes>> files = std::make_shared<const std::vector<Bytes>>();
   std::shared_ptr<const LiveScene> scene = std::make_shared<const LiveScene>();
-  std::vector<LightOrigin> origins;  // These two are as in LaidShot.
+  std::vector<LightInFile> origins;  // These two are as in LaidShot.
   double frame = kBeforeAnyKey;
 };
 

@@ -17,7 +17,7 @@ inline constexpr double kBeforeAnyKey = std::numeric_limits<int>::min();
 
 struct LaidShot {
   Shot shot;  // It has passed `check_shot`, and has nothing that serves only to lay a file over it.
-  std::vector<LightOrigin> origins;  // One for each light, if they were wanted.
+  std::vector<LightInFile> origins;  // One for each light, if they were wanted.
   double frame = kBeforeAnyKey;      // At which the file's keys were taken.
 };
 

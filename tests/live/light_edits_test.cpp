@@ -112,10 +112,12 @@ TEST(LightEdits, AChangeOfALampLeavesTheSkyAsItsSliderSays) {
 }
 
 TEST(LightEdits, ALightThatComesOnLaterKeepsItsNameAndItsGroup) {
-  const std::string lamp = R"({"type": "point", "group": "g", "position": [0, 0, 3], "intensity": 1})";
+  const std::string lamp =
+      R"({"type": "point", "group": "g", "position": [0, 0, 3], "intensity": 1})";
   const std::string groups = R"({"groups": [{"name": "g", "gain": 2}], "lights": {"a": )" + lamp;
   const std::string text = groups + R"(, "point": {"keys": {"1": {}, "5": )" + lamp + "}}}}";
-  EXPECT_EQ(read_at(5, with_new_light(text, read(text).shot, "point", {0, 0, -1})).shot.lights.size(), 6);
+  EXPECT_EQ(
+      read_at(5, with_new_light(text, read(text).shot, "point", {0, 0, -1})).shot.lights.size(), 6);
   EXPECT_EQ(read_at(5, without_light(text, read(text), 3, read)).shot.groups.size(), 1);
   const std::string alone = groups + "}}";
   EXPECT_EQ(read(without_light(alone, read(alone), 3, read)).shot.groups.size(), 0);
@@ -159,18 +161,21 @@ TEST(PageChanges, GoToTheShownFrameAndKeepTheOtherKeys) {
 
 TEST(PageChanges, OfAnEmitterOutweighALaterPattern) {
   const char* text = R"({"emitters": [{"name": "Sign Bar"}, {"name": "Sign *", "gain": 2}]})";
-  EXPECT_EQ(Json::parse(changed(text, R"({"emitters": {"Sign Bar": {"gain": 0}}})").text())["emitters"],
-            Json::parse(R"([{"name": "Sign Bar"}, {"name": "Sign *", "gain": 2},
+  EXPECT_EQ(
+      Json::parse(changed(text, R"({"emitters": {"Sign Bar": {"gain": 0}}})").text())["emitters"],
+      Json::parse(R"([{"name": "Sign Bar"}, {"name": "Sign *", "gain": 2},
                             {"name": "Sign Bar", "gain": 0}])"));
 }
 
 TEST(PageChanges, OfOneDoorOrBlockerMergeWithTheEditorsOfAnother) {
   const auto values = [](int first, int second) {
     return fmt::format(R"("barn_doors": [{0}, {1}, 90, 90], "blockers": [
-        {{"center": [0, 0, 0], "edge": {0}}}, {{"center": [1, 0, 0], "edge": {1}}}])", first, second);
+        {{"center": [0, 0, 0], "edge": {0}}}, {{"center": [1, 0, 0], "edge": {1}}}])",
+                       first, second);
   };
   const auto shot = [&](int first, int second) {
-    return R"({"lights": [{"type": "spot", "position": [0, 0, 3], "intensity": 1, )" + values(first, second) + "}]}";
+    return R"({"lights": [{"type": "spot", "position": [0, 0, 3], "intensity": 1, )" +
+           values(first, second) + "}]}";
   };
   WorkingCopy copy = changed(shot(1, 2), (R"({"lights": {"0": {)" + values(1, 4) + "}}}").c_str());
   EXPECT_TRUE(copy.rebase(changed(shot(1, 2), "{}"), shot(3, 2), read));

@@ -69,7 +69,7 @@ TEST(WorkingCopy, AFileFromWindowsKeepsItsMarkAndItsLineEnds) {
 
 TEST(WorkingCopy, TheScenesLightsAreWrittenOutOnlyOnceOneIsChanged) {
   EXPECT_EQ(changed("{}", R"({"camera": {"fov": 9}})").text(), "{\n  \"camera\": {\"fov\": 9}\n}");
-  const Shot shot = read(changed("{}", R"({"lights": {"0": {"exposure": 2}}})").text());
+  const Shot shot = read(changed("{}", R"({"lights": {"0": {"exposure": 2}}})").text()).shot;
   ASSERT_EQ(shot.lights.size(), 1);
   EXPECT_EQ(shot.lights[0].name, "bulb");
   EXPECT_EQ(shot.lights[0].exposure, 2);

@@ -36,7 +36,7 @@ StatedLights::StatedLights(const Json& document, const LoadedShot& loaded)
 }
 
 std::optional<StatedLights::Path> StatedLights::path_of(size_t index) const {
-  const LightOrigin& origin = origins_.at(index);
+  const LightInFile& origin = origins_.at(index);
   if (!are_listed_) return Path("/lights") / origin.id;
   if (!origin.item) return std::nullopt;
   return Path("/lights") / *origin.item;

@@ -29,7 +29,7 @@ class StatedLights {
 
  private:
   bool are_listed_;
-  std::vector<LightOrigin> origins_;  // Each has its name as its id, if it has no other.
+  std::vector<LightInFile> origins_;  // Each has its name as its id, if it has no other.
   std::vector<bool> is_stated_;
   Json values_ = Json::array();
 };

@@ -123,7 +123,7 @@ Json edited_item(Json scenes, const Json& files, const Json& checksums) {
 // A printed item is there while the scene has it, unless it has been deleted from the file. The
 // edits of a setting hold even when the scene has none. The scene's items keep their order, and
 // each of the others stays before the printed one that follows it in the file.
-std::vector<LightOrigin> follow_list(Json& files, const Json& scenes, const Json& printed) {
+std::vector<LightInFile> follow_list(Json& files, const Json& scenes, const Json& printed) {
   const std::vector<std::string> labels = labels_in_scene(scenes, printed);
   const std::map<std::string, size_t> items = items_by_label(files, printed);
   std::vector<bool> is_in_scene(files.size());
@@ -138,7 +138,7 @@ std::vector<LightOrigin> follow_list(Json& files, const Json& scenes, const Json
   }
 
   Json list = Json::array();
-  std::vector<LightOrigin> origins;
+  std::vector<LightInFile> origins;
   const auto add_others_before = [&](size_t end) {
     size_t item = end;
     while (item > 0 && !is_in_scene[item - 1]) --item;
@@ -223,7 +223,7 @@ FollowedShot following_the_scene(std::string_view text, const std::string& sourc
   FollowedShot followed;
   for (const std::string part : kLists) {
     if (!member(file, part).is_array() || !printed.contains(part)) continue;
-    std::vector<LightOrigin> origins = follow_list(file[part], member(scene, part), printed[part]);
+    std::vector<LightInFile> origins = follow_list(file[part], member(scene, part), printed[part]);
     if (part == "lights") followed.origins = std::move(origins);
   }
   followed.text = file.dump();

@@ -21,7 +21,7 @@ std::string printed_shot(Shot shot, const std::string& name);
 nlohmann::json checksums_of(const nlohmann::json& record);
 
 // Where a shot file states one of the lights of the shot that it means.
-struct LightOrigin {
+struct LightInFile {
   std::string id;                    // As in Light.
   std::optional<size_t> item;        // In the file's list of lights, if it is there.
   std::optional<std::string> label;  // Under which `printed` has its checksums, or would have.
@@ -29,7 +29,7 @@ struct LightOrigin {
 
 struct FollowedShot {
   std::string text;
-  std::vector<LightOrigin> origins;  // Without their ids. None unless the file lists its lights.
+  std::vector<LightInFile> origins;  // Without their ids. None unless the file lists its lights.
 };
 
 // Gives a printed shot the scene's values wherever it still has the printed ones. `parse_shot` must

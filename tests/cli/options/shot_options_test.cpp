@@ -1,5 +1,6 @@
 #include "cli/options/shot_options.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "base/error.h"
@@ -68,7 +69,8 @@ TEST(ShotOptions, AFileThatGoesInMidSequenceKeepsItsShutter) {
 TEST(ShotOptions, AVeryLongListIsReadInOnePass) {
   const testing::TemporaryFolder folder;
   const std::vector<std::string_view> items(3'000'000, "{}");
-  const std::string text = fmt::format(R"({{"lights": [{}], "shutter": 1}})", fmt::join(items, ","));
+  const std::string text =
+      fmt::format(R"({{"lights": [{}], "shutter": 1}})", fmt::join(items, ","));
   write_file_atomically(folder / "long.json", bytes_of(text));
   EXPECT_EQ(ShotOptions(folder / "long.json").import_options({}).shutter, 1);
 }

@@ -98,9 +98,11 @@ class Lights(LiveTest):
         saved = self.saved()
         self.assertEqual((saved["spp"], saved["lights"]["rectangle copy"]["exposure"]), (3, 2))
         self.assertIn("point", saved["lights"])
-        # The scene's light has no name to go by.
-        self.live.ask("delete", light=1)
-        self.assertEqual([light["name"] for light in self.saved()["lights"]], ["point", "rectangle copy"])
+        # The scene's light has no name, so it goes by an id.
+        shown = self.live.ask("delete", light=1)["shot"]["groups"][0]["lights"]
+        self.assertEqual([light["name"] for light in shown], ["point", "rectangle copy"])
+        lights = self.saved()["lights"]
+        self.assertEqual([light and light["name"] for _, light in sorted(lights.items())], [None, "point", "rectangle copy"])
 
     def test_a_baked_emitter_is_found_soloed_dimmed_and_grouped(self):
         self.set_up(scene=street(), flags=("--spp", 2))

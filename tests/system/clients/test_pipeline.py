@@ -249,8 +249,8 @@ class Examples(PipelineTest):
         with unittest.mock.patch.dict(os.environ, FERRY_FARM=str(self.farm.file)):
             words = launch.task_command("harbor", pan, self.folder / "pan.####.exr")
 
-        def run_frame():
-            cue = {"CUE_IFRAME": "7", "CUE_LAYER_ID": "3f2a-91", "CUE_USER": "ann"}
+        def run_frame(frame="7"):
+            cue = {"CUE_IFRAME": frame, "CUE_LAYER_ID": "3f2a-91", "CUE_USER": "ann"}
             return self.run_example("sh", "-c", " ".join(words), FERRY_RETRY_SECONDS="0.1", **cue)
 
         endless = farm.submit("harbor", None, ENDLESS)
@@ -275,6 +275,9 @@ class Examples(PipelineTest):
         pan.write_text(json.dumps(DRAFT))
         task = run_frame()
         self.assertIn("another shot", task.communicate()[1])
+        self.assertEqual(task.returncode, 2)
+        task = run_frame("8")
+        self.assertIn("since the launch", task.communicate()[1])
         self.assertEqual(task.returncode, 2)
 
     def test_an_opencue_job_has_a_valid_name_and_runs_in_a_hosts_bare_environment(self):

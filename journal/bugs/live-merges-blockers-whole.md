@@ -1,0 +1,15 @@
+# Blockers, and doors, merged as one value
+
+**Status:** fixed. **Kind:** lost data. **Reproductions:** none.
+
+**How it showed.** An edit of one in the editor took out the page's edit of another, and Undo did the reverse.
+
+**Found by.** An independent tester of the pages.
+
+**Cause.** The page sends those lists whole, and a change gave way as a whole.
+
+**Fix.** They are merged by their parts.
+
+**Test.** `live.PageChanges.OfOneDoorOrBlockerMergeWithTheEditorsOfAnother`.
+
+**Cost.** None.

@@ -1,0 +1,15 @@
+# A shot's `resolution` left the scene's crop in its old pixels
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `test-clients/resolution_misplaces_scenes_crop`.
+
+**How it showed.** `dailies.py --resolution` rendered another part of the frame than `--resolution` did.
+
+**Found by.** An independent tester of the clients.
+
+**Cause.** Only the option scaled the crop and the overscan.
+
+**Fix.** The reader scales those that a shot leaves to the scene.
+
+**Test.** `render.ShotText.TheScenesCropFollowsTheResolution`.
+
+**Cost.** None.
