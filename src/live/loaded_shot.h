@@ -9,7 +9,8 @@ namespace ferry {
 // What a session needs of a scene that the farm holds.
 struct LiveScene {
   std::string id;
-  std::string name;  // As in SubmitRequest.
+  std::string name;  // These two are as in SubmitRequest.
+  uint64_t source = 0;
   NameList objects;
   std::set<std::string> glowing;  // The objects that are known to glow.
 };

@@ -83,7 +83,7 @@ class SessionScene {
     if (found.is_removed && !is_local_scene(options_.scene))
       throw BadInput("scene {} has been removed, and takes no new job", found.id);
     scene_ = std::make_shared<const LiveScene>(
-        LiveScene{found.id, found.name, found.names.objects,
+        LiveScene{found.id, found.name, found.source, found.names.objects,
                   sampled_emitters(*FarmBlobSource(farm, found.index).index())});
     outline_ = std::move(found);
     import_ = import;

@@ -471,8 +471,9 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_scene(record_.scene());
   info.set_scene_name(record_.scene_name().empty() ? scene_.record().name() : record_.scene_name());
   info.set_submitted_as(record_.scene_name());
-  if (const std::string allowed = allowed_in(scene_.record().allowed(), shot()); !allowed.empty())
-    info.set_allowed(allowed);
+  info.set_source(record_.source());
+  const std::string allowed = allowed_in(scene_.record().allowed(), record_.lacks_motion());
+  if (!allowed.empty()) info.set_allowed(allowed);
   info.set_samples(record_.samples());
   info.set_least_samples(record_.least_samples());
   info.set_paths(record_.pixels() * record_.samples());

@@ -16,6 +16,7 @@ pb::SubmitRequest request_for(const LoadedShot& shot, pb::SubmitRequest order) {
   order.set_request_key(draw_request_key());
   order.set_scene(shot.scene->id);
   order.set_scene_name(shot.scene->name);
+  order.set_source(shot.scene->source);
   order.set_shot(shot_to_json(shot.shot));
   return order;
 }

@@ -4,14 +4,13 @@
 #include <string_view>
 
 #include "render/image/image.h"
-#include "shading/shot/shot.h"
 
 namespace ferry {
 
 // Adds what a shot goes without to what its scene does.
-inline std::string allowed_in(std::string_view scenes, const Shot& shot) {
+inline std::string allowed_in(std::string_view scenes, bool lacks_motion) {
   std::string allowed(scenes);
-  if (shot.lacks_motion && allowed.find("motion=") == allowed.npos)
+  if (lacks_motion && allowed.find("motion=") == allowed.npos)
     allowed += allowed.empty() ? "motion=1" : ",motion=1";
   return allowed;
 }

@@ -75,6 +75,13 @@ TEST(ShotOptions, AVeryLongListIsReadInOnePass) {
   EXPECT_EQ(ShotOptions(folder / "long.json").import_options({}).shutter, 1);
 }
 
+TEST(FramesOption, AFolderThatExistsKeepsItsHash) {
+  const testing::TemporaryFolder folder;
+  std::filesystem::create_directory(folder / "take#2");
+  EXPECT_EQ(numbered(folder / "take#2/a.exr", 1), folder / "take#2/a.exr");
+  EXPECT_EQ(numbered(folder / "take#2/##/a#1.###.exr", 7), folder / "take#2/07/a#1.007.exr");
+}
+
 TEST(ShotOptions, AnImageIsReadOnceThoughOthersComeAndGo) {
   const testing::TemporaryFolder folder;
   write_file_atomically(folder / "flicker.json", bytes_of(R"({"lights": [
