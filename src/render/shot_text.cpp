@@ -66,7 +66,8 @@ LaidShot ShotText::lay_over(std::span<const NamedShot> scene_shots, const Laying
     FollowedShot followed = following_the_scene(text_, source, scenes);
     laid.shot = parse(followed.text);
     laid.origins = std::move(followed.origins);
-  } else if (laying.wants_origins && lists_lights) {
+  }
+  if (laying.wants_origins && lists_lights && laid.origins.empty()) {
     for (size_t item = 0; item < laid.shot.lights.size(); ++item)
       laid.origins.push_back({.item = item});
   }

@@ -144,7 +144,7 @@ class Doors(FarmTest):
             for file, text in ((shot, json.dumps(FILM | {"shutter": 1})), (self.stage, random_stage(self.dice))):
                 edit = live.await_end(1)["edit"]
                 save_by_rename(file, text)
-                live.await_state(lambda state: state["edit"] > edit and state["progress"]["is_over"], seconds=120)
+                live.await_end(edit + 1)
                 right = self.reference("set.usda", "--shot", shot)
                 self.assert_same_image(self.write("live.exr", live.picture("exr")[1]), right)
                 self.assert_final(live, right)
