@@ -84,12 +84,13 @@ class Doors(FarmTest):
         for _ in range(3):
             self.write("set.usda", random_stage(self.dice))
             self.write("shot.json", json.dumps(shot := random_shot(self.dice)))
-            self.ferry("render", "set.usda", "--shot", "shot.json", "--frames", "1,6", "-o", "#.exr")
+            self.ferry("render", "set.usda", "--shot", "shot.json", "--frames", 6, "-o", "#.exr")
+            self.ferry("render", "set.usda", "--shot", "shot.json", "-o", "still.exr")
             self.ferry("push", "set.usda")
             farm.submit("set", None, shot).save(self.folder / "python.exr")
-            self.assert_same_image("python.exr", "1.exr")
+            self.assert_same_image("python.exr", "still.exr")
             self.ferry("submit", "set", "--shot", "shot.json", "-o", "pushed.exr")
-            self.assert_same_image("pushed.exr", "1.exr")
+            self.assert_same_image("pushed.exr", "still.exr")
             self.ferry("submit", "set.usda", "--shot", "shot.json", "--time", 6, "-o", "held.exr")
             self.assert_same_image("held.exr", "6.exr")
             with self.live("set.usda", "--shot", "shot.json", "--time", 6) as live:
