@@ -19,8 +19,9 @@ bool is_plainly_complete(std::string_view text) {
 
 // A job's shot is complete, so any other is first laid over the scene, as a shot file is.
 void ApiHandler::complete_shot(pb::SubmitRequest request, const Reply& reply) {
-  if (request.shot().size() > kMaxSubmittedShotBytes || is_plainly_complete(request.shot()))
-    return submit_frame(request, reply);
+  // These are refused further on, once the rest of the request has been judged.
+  const bool is_no_shot = request.shot().empty() || request.shot().size() > kMaxSubmittedShotBytes;
+  if (is_no_shot || is_plainly_complete(request.shot())) return submit_frame(request, reply);
   const auto order = std::make_shared<pb::SubmitRequest>(std::move(request));
   using Text = std::shared_ptr<const ShotText>;
 
