@@ -77,6 +77,8 @@ the commits that it cites.
 | [one-rule-for-copies](one-rule-for-copies.md) | Where do copies go, and who counts the room? | One rule, one ledger and one standing; neighbours on a ring share copies. | 9 fatal partners for each worker, down from 32 to 136 |
 | [folders-and-buckets](folders-and-buckets.md) | How does a node talk to a store that may hang? | By blocking calls on threads that nobody joins, with libcurl for S3. | A call ends after 20 s with no progress |
 | [backups](backups.md) | How is a farm carried to new machines? | A leader stores the records that it read at its election; an empty farm restores them. | One election |
+| [what-stored-means](what-stored-means.md) | When is something in the store? | When a look at this store, begun after the question, finds all that the records need. | - |
+| [replacing-a-farm](replacing-a-farm.md) | How is a replaced farm kept from harming the restored one? | The restore claims the store first, and every farm lists the claims after it acts. | One listing for each order |
 | [pacing-the-store](pacing-the-store.md) | How do hundreds of workers share a small store? | The leader has one window for all uploads, and each node one for its reads. | At most 1 GB of blobs on its way in |
 | [a-durable-store](a-durable-store.md) | How does a farm outlast all its workers? | A folder or a bucket is the last source of every blob and finished tile. | All workers destroyed, and no image lost |
 | [workers-come-and-go](workers-come-and-go.md) | What if workers are reclaimed, slow or dead? | They hand over last copies, are given work by their speed, and are forgotten. | Four slow workers: 1.7 s a frame, against 1.9 without them |
@@ -169,6 +171,7 @@ the commits that it cites.
 | [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |
 | [material-definitions](material-definitions.md) | How do USD's surface shaders keep their definitions? | The translator does the arithmetic, and the material gains only what it could not say. | Under 1% more instructions in a render |
 | [printed-shots](printed-shots.md) | How does a printed shot follow an animated file? | It has a checksum of each value, and those that still match follow the scene. | - |
+| [one-way-to-lay-a-shot](one-way-to-lay-a-shot.md) | How does a shot mean the same through every door? | One class lays it over the scene, and lights have lasting ids. | - |
 | [baked-emitters](baked-emitters.md) | How does a shot change what was baked to glow? | A factor and a group for each object, applied wherever a glow is sampled or hit. | No stored format changes, and kept hits stay good |
 | [light-filters](light-filters.md) | How do barn doors and blockers stay unbiased? | They multiply radiance, for samples and hits alike, and change no density. | Within 0.5% of closed forms |
 | [lights-by-name](lights-by-name.md) | How does a shot change one light of an animated scene? | `lights` may be an object, by name. | |

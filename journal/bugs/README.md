@@ -12,6 +12,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [`ferry live` wrote out every light, and lost keys, comments and the animation](live-writes-all-lights.md): `test-clients/live_save_drops_keys_of_other_lights`, `test-clients/live_save_freezes_the_stages_lights`
+- [Going back to a snapshot lost what had been typed since](live-snapshot-drops-typing.md)
+- [Blockers, and doors, merged as one value](live-merges-blockers-whole.md)
+- [Add, Delete, Duplicate and a camera move lost keys](live-edits-lose-keys.md): `test-clients/live_edits_lose_keys`
+- [A `#` in a folder's name took the frame's number](hash-in-folder-takes-frame.md): `test-clients/hash_in_a_folder_takes_the_frame`
 - [Workers that no coordinator could reach deposed every leader](unreachable-newcomers-depose-leaders.md): `coordinator/unreachable_newcomers_depose_leaders`
 - [With `--copies 3`, jobs and counts were acknowledged on two disks](third-copy-follows-the-acknowledgement.md)
 - [systemd killed a worker 90 s into a longer notice](systemd-cuts-notice-short.md): `specs/systemd-cuts-notice-short`
@@ -84,6 +89,21 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [`--time` took a shot's first keys, and one `shutter` for all frames](time-ignores-keys.md): `test-clients/held_time_uses_first_shutter`
+- [A sequence lost its `shutter` with its file, and long lists took quadratic time](shot-file-is-outlined-again.md): `client/moved_shot_loses_its_shutter`, `stress/long_shot_lists_take_quadratic_time`
+- [A shot's `resolution` left the scene's crop in its old pixels](resolution-misplaces-crop.md): `test-clients/resolution_misplaces_scenes_crop`
+- [Python and the API dropped the scene's lights, and ignored a long shutter](python-has-its-own-merge.md): `client/python_drops_scenes_lights`, `client/python_ignores_long_shutter`
+- [Deleting one of a print's twin lights froze the rest](printed-twins-freeze.md): `client/printed_twin_lights_freeze`
+- [An unedited print froze the stage's `objects` and `materials`](print-freezes-objects.md): `client/printed_shot_freezes_objects`
+- [A print that was made with `--camera` or `--variant` rendered the default ones](print-forgets-its-camera.md): `test-clients/printed_shot_forgets_its_camera`
+- [An OpenCue sequence mixed two versions of its shot](opencue-mixes-shots.md): `test-clients/opencue_sequence_mixes_shot_edits`
+- [`ferry live` ignored an edited `shutter` and a saved source](live-reads-its-source-once.md): `client/live_ignores_edited_shutter`, `test-clients/live_final_has_the_old_source`
+- [`ferry live` gave a deleted light's changes to a new one in its place](live-knows-lights-by-place.md)
+- [A failed Send final went unseen, and a double click sent two](live-final-unseen-or-doubled.md)
+- [An emitter's controls were dead under a later pattern, and Off lost its gain](live-emitter-controls.md)
+- [`ferry live` changed or deleted the wrong light of a printed shot](live-edits-wrong-printed-light.md): `client/live_edits_wrong_printed_light`
+- [`--frames` of a baked or pushed animation repeated one frame](baked-animation-stands-still.md): `client/frames_of_pushed_animation_stand_still`
+- [`--allow motion` for a shot's shutter left no `ferry:allowed`](allowed-shutter-leaves-no-trace.md): `test-clients/allowed_shutter_leaves_no_trace`
 - [A store that was not mounted was said to have no backups](unmounted-store-has-no-backups.md): `operator/unmounted_store_has_no_backups`, `specs/s3-listing-404-is-no-trouble`
 - [A leader that comes back from a snapshot of its machine gives job numbers twice](snapshot-repeats-job-numbers.md)
 - [A backup that had exited 75 was made later, and pinned the store](refused-backup-is-made-later.md)
