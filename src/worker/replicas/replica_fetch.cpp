@@ -46,7 +46,8 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
     context.runtime.offload(
         Runtime::Pool::kDisk,
         [self = shared_from_this()] {
-          return self->scene->regions.load(self->region, [&](const BlobId& id) { return self->take(id); });
+          return self->scene->regions.load(self->region,
+                                           [&](const BlobId& id) { return self->take(id); });
         },
         [self = shared_from_this()](const Result<std::shared_ptr<const ResidentRegion>>& result) {
           if (result.value && (*result.value)->geometry().blob().empty()) {
