@@ -42,7 +42,9 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           [&](const std::string& image) {
             return within_gamut(decode_image_blob(load_blob(blob_named(image)), image), shot);
           },
-          LightControls(shot, objects.visibility_of_shot_lights(), objects.receivers()),
+          LightControls(
+              shot, [this](NameKey object) { return objects.visibility_of_shot_light(object); },
+              objects.receivers()),
           [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); },
           {grid, scene->light_anchors(), shot.camera.position}, scene->light_motions(),
           baked_glows(shot, scene->names().objects)) {

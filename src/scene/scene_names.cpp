@@ -21,6 +21,7 @@ void NameList::write(SectionWriter& writer) const {
 }
 
 void NameList::add(std::string_view name) {
+  if (name.starts_with(kUnlistedName)) return;
   if (name.size() > kLongest) {
     long_ends_.emplace(name.substr(0, start_of_character(name, kLongest + 1)));
     if (long_ends_.size() > 2) long_ends_.erase(std::next(long_ends_.begin()));

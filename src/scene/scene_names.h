@@ -44,7 +44,13 @@ struct SceneNames {
   NameList objects;
 };
 
-// All of a shot's area lights are one object.
+// An instance gives its name to all of its prototype, so those of the meshes there only tell one
+// from another. They need not be listed, and are not if they start with this.
+inline constexpr char kUnlistedName = '\0';
+// Those that have this name are told apart by their materials.
+inline constexpr std::string_view kNameOfAnyMesh = "/";
+
+// All of a shot's area lights are one object, but for those that lie on one of the scene's.
 inline constexpr std::string_view kNameOfShotLights = "lights";
 inline constexpr std::string_view kNameOfFog = "fog";
 // What a shot adds to its scene, and lights can be linked to.

@@ -5,6 +5,7 @@
 
 #include "import/gltf/extensions.h"
 #include "import/gltf/unique_keys.h"
+#include "scene/scene_names.h"
 
 namespace ferry::gltf {
 namespace {
@@ -156,7 +157,9 @@ class Planner {
     }
     const AssetKey prototype =
         keys_.next(hash_bytes(bytes_of(shape.morph_weights), describe(mesh)));
-    add_primitives(mesh, poses, prototype, {}, "", !is_rigid);
+    // Its primitives are one body, as they are in a node that is no instance.
+    const std::string body(mesh["primitives"].size() > 1 ? 1 : 0, kUnlistedName);
+    add_primitives(mesh, poses, prototype, {}, body, !is_rigid);
     for (const size_t user : users) {
       const Json node = node_at(user);
       PlannedInstances instances{prototype, to_world(user),          node.place(),

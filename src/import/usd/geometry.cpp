@@ -2,6 +2,7 @@
 
 #include "import/curves/spline.h"
 #include "import/invertible.h"
+#include "scene/scene_names.h"
 
 namespace ferry::usd {
 namespace {
@@ -106,8 +107,10 @@ CagePart part_for(const Record& record, CagePart part) {
   return part;
 }
 
-// An instance gives its own name to all of its prototype, whose meshes need none.
-std::string object_of(const Json& fields) { return fields["into"] ? "/" : fields["place"].text(); }
+std::string object_of(const Json& fields) {
+  if (!fields["into"]) return fields["place"].text();
+  return fields["body"] ? kUnlistedName + fields["body"].text() : std::string(kNameOfAnyMesh);
+}
 
 }  // namespace
 

@@ -2,7 +2,10 @@
 
 #include <algorithm>
 
+#include "bake/bounds.h"
+#include "import/transform_keys.h"
 #include "shading/lights/light_controls.h"
+#include "shading/lights/light_course.h"
 
 namespace ferry::usd {
 namespace {
@@ -30,6 +33,47 @@ Transform transform_of(const Json& json) {
   return {{column(0), column(1), column(2)}, column(3)};
 }
 
+// The most that two transforms differ by within some bounds.
+double widest_gap(const Transform& one, const Transform& other, const Bounds& bounds) {
+  double gap = 0;
+  for (int corner = 0; corner < 8; ++corner) {
+    Vec3d point;
+    for (int axis = 0; axis < 3; ++axis)
+      point[axis] = (corner >> axis & 1) != 0 ? bounds.upper[axis] : bounds.lower[axis];
+    gap = max(gap, length(one.point(point) - other.point(point)));
+  }
+  return gap;
+}
+
+// A light and an instance each fit a course to their keys, and so part between those. The surface
+// follows one course for all its levels if they are multiplied out, and one for each in a nest.
+float slack_of(const Light& light, const MeshShape& mesh, const Json& levels) {
+  constexpr size_t kTimes = 2 * Course::kMostKeys;
+  const std::unique_ptr<const LightCourse> own = LightCourse::of(light, {});
+  if (!own || mesh.positions.empty()) return 0;
+  Bounds bounds;
+  for (const Vec3d position : mesh.positions) bounds.add(position);
+  TransformKeys product = Transform{};
+  std::vector<Course> nested;
+  for (const Json& level : levels.elements()) {
+    std::vector<Transform> keys;
+    for (const Json& key : level.elements()) keys.push_back(transform_of(key));
+    product = TransformKeys(keys) * product;
+    nested.push_back(TransformKeys(keys).invertible_course().value_or(Course()));
+  }
+  const Course flat = product.invertible_course().value_or(Course());
+  const Transform back = flat.start().inverse().value_or(Transform{});
+  double gap = 0;
+  for (size_t step = 1; step < kTimes; ++step) {
+    const double time = time_of_key(step, kTimes);
+    Transform in_nest;
+    for (const Course& course : nested) in_nest = course.at(time) * in_nest;
+    for (const Transform& surface : {flat.at(time), in_nest})
+      gap = max(gap, widest_gap(surface * back, own->transform_at(time), bounds));
+  }
+  return to_float(2 * gap);
+}
+
 }  // namespace
 
 void LightShapes::add(uint64_t shape, const Mesh& mesh, const Transform& transform) {
@@ -47,9 +91,9 @@ void LightShapes::add(uint64_t shape, const Mesh& mesh, const Transform& transfo
 }
 
 // They are sorted, since they came in an order that depends on the threads.
-MeshShape LightShapes::placed(std::vector<Triangle> triangles, const Transform& transform) {
+void LightShapes::place(std::vector<Triangle> triangles, const Transform& transform,
+                        MeshShape& mesh) {
   std::ranges::sort(triangles);
-  MeshShape mesh;
   std::map<Point, uint32_t> indices;
   const auto index_of = [&](const Point& point) {
     const auto [entry, is_new] = indices.try_emplace(point, indices.size());
@@ -60,7 +104,6 @@ MeshShape LightShapes::placed(std::vector<Triangle> triangles, const Transform& 
     if (transform.mirrors()) std::swap(b, c);
     mesh.triangles.push_back({index_of(a), index_of(b), index_of(c)});
   }
-  return mesh;
 }
 
 void LightShapes::give_to(Shot& shot, const Json& uses) {
@@ -69,16 +112,18 @@ void LightShapes::give_to(Shot& shot, const Json& uses) {
     const uint64_t index = use["light"].integer();
     auto* light =
         index < shot.lights.size() ? std::get_if<AreaLight>(&shot.lights[index].source) : nullptr;
-    if (light == nullptr) use["light"].fail("is not an area light");
+    if (light == nullptr || !std::holds_alternative<MeshShape>(light->shape))
+      use["light"].fail("is not a mesh light");
+    auto& mesh = std::get<MeshShape>(light->shape);
     const std::vector<Triangle>& triangles = shapes_[use["shape"].integer()];
     require_room(count += triangles.size());
-    MeshShape mesh = placed(triangles, transform_of(use["transform"]));
+    place(triangles, transform_of(use["transform"]), mesh);
     if (const double area = area_of(mesh); use["normalize"].boolean_or(false) && area > 0)
       light->radiance = scaled_light(light->radiance, Rgb::gray(to_float(min(1 / area, 1e30))));
-    light->shape = std::move(mesh);
     // Its keys were about zero, since it had no positions.
-    const Vec3d place = place_of(shot.lights[index]);
-    for (LightKey& key : shot.lights[index].motion) key.position += key.matrix * place - place;
+    const Vec3d pivot = place_of(shot.lights[index]);
+    for (LightKey& key : shot.lights[index].motion) key.position += key.matrix * pivot - pivot;
+    mesh.slack = slack_of(shot.lights[index], mesh, use["levels"]);
   }
 }
 

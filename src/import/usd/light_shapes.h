@@ -18,13 +18,14 @@ class LightShapes {
 
   // Gives triangles to the shot's mesh lights. Each of `uses` has the index of a `light`, a
   // `shape`, the 12 numbers of a `transform`, and whether to `normalize` the light by its area.
+  // One that moves has `levels`: the keys of each instance that places it, from the innermost out.
   void give_to(Shot& shot, const Json& uses);
 
  private:
   using Point = std::array<double, 3>;
   using Triangle = std::array<Point, 3>;
 
-  static MeshShape placed(std::vector<Triangle> triangles, const Transform& transform);
+  static void place(std::vector<Triangle> triangles, const Transform& transform, MeshShape& mesh);
 
   std::mutex mutex_;
   std::map<uint64_t, std::vector<Triangle>> shapes_;

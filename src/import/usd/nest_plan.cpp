@@ -11,19 +11,17 @@ namespace {
 
 // A nest costs a region, and its rays a step, so it must save more instances than this.
 constexpr double kLeastSaving = 1024;
-// An instance turns its nest in floats, which moves the ends of one this wide by a hundredth of a
-// unit. So such a nest must save far more.
-constexpr double kWideNest = 0x1p18;
-constexpr double kLeastSavingIfWide = 0x1p20;
 // A farm places only so many regions.
 constexpr size_t kMostNests = 20'000;
-// How many instances may be added to make the nests shallow enough, or few enough.
+// How many instances may be added to make the nests narrow, shallow or few enough.
+constexpr double kMostForWidth = 0x1p24;
 constexpr double kMostForDepth = 0x1p24;
 constexpr double kMostForNumber = 0x1p36;
 
 struct Facts {
-  double listed = 0;    // Its instances, as the source gives them.
-  double shown = 0;     // Those multiplied out.
+  double listed =
+      0;             // Its instances, as the source gives them once what is wide is multiplied out.
+  double shown = 0;  // Those multiplied out.
   uint32_t levels = 0;  // Of instances, from one of its own down to a mesh.
 };
 using AllFacts = std::unordered_map<const Prototype*, Facts>;
@@ -37,7 +35,8 @@ AllFacts count_uses(std::span<Prototype* const> prototypes) {
     own.shown += static_cast<double>(outer->in_world);
     if (own.shown == 0) continue;
     for (const Prototype::Copies& copies : outer->copies) {
-      facts[copies.prototype].listed += static_cast<double>(copies.count);
+      facts[copies.prototype].listed +=
+          static_cast<double>(copies.count) * (outer->is_wide() ? own.listed : 1);
       facts[copies.prototype].shown += static_cast<double>(copies.count) * own.shown;
     }
   }
@@ -80,9 +79,8 @@ Outcome choose_nests(std::span<Prototype* const> prototypes, AllFacts& facts, do
       outer->members += static_cast<double>(copies.count) * (inner->is_nest ? 1 : inner->members);
     }
     const double saving = (own.listed - 1) * max(outer->members - 1, 0.0);
-    const bool is_wide = max_component(outer->origins.upper - outer->origins.lower) > kWideNest;
     outer->is_nest = outer->members > Prototype::kFewInstances && saving > least_saving &&
-                     (!is_wide || saving > kLeastSavingIfWide);
+                     (!outer->is_wide() || saving > kMostForWidth);
     if (!outer->is_nest) {
       outcome.added += saving;
       continue;

@@ -26,7 +26,12 @@ struct Prototype {
 
   // One that comes to no more instances than this is never a nest.
   static constexpr double kFewInstances = 4;
+  // An instance turns its nest in floats, which moves the ends of one this wide by a hundredth of a
+  // unit.
+  static constexpr double kWidestNest = 0x1p18;
 
+  double width() const { return max_component(origins.upper - origins.lower); }
+  bool is_wide() const { return width() > kWidestNest; }
   double flat_instances() const { return inner_instances + (has_meshes ? 1 : 0); }
 
   AssetKey key = 0;  // Of its meshes.
@@ -52,6 +57,7 @@ struct Prototype {
 
 // Decides which prototypes stay nests. The others are multiplied out: those for which that costs
 // little, emitters that the light table has room for, and as many more as a scene's limits demand.
+// So are those that are wide, unless that would add too many.
 // Throws BadInput if that would be too many. Each prototype must come after those that it holds.
 void plan_nests(std::span<Prototype* const> prototypes);
 

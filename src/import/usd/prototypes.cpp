@@ -24,6 +24,39 @@ InstanceNumber after(InstanceNumber first, size_t count) {
   return *first + count;
 }
 
+// Instances that lie in one cell can be a nest. One that is too wide for that is in none.
+using Cell = std::optional<std::array<double, 3>>;
+
+Cell cell_of(const Bounds& bounds) {
+  constexpr double kSide = Prototype::kWidestNest / 2;
+  const Vec3d place = (bounds.lower + bounds.upper) / (2 * kSide);
+  if (!is_finite(place) || max_component(bounds.upper - bounds.lower) > kSide) return std::nullopt;
+  return std::array{std::round(place.x), std::round(place.y), std::round(place.z)};
+}
+
+// Some of a list's instances, with all the keys of each. If they have numbers, those are in a row.
+struct Run {
+  InstanceNumber first_number;
+  std::vector<Transform> transforms;
+};
+
+std::map<Cell, std::vector<Run>> runs_by_cell(const Prototype::Copies& copies,
+                                              const SpillArray<Transform>& all) {
+  std::map<Cell, std::vector<Run>> cells;
+  const std::vector<Transform> transforms =
+      all.read(copies.first_transform, copies.count * copies.key_count);
+  for (size_t i = 0; i < copies.count; ++i) {
+    const std::span keys = std::span(transforms).subspan(i * copies.key_count, copies.key_count);
+    std::vector<Run>& runs = cells[cell_of(placed(copies.prototype->origins, keys[0]))];
+    const InstanceNumber number = after(copies.first_number, i);
+    if (runs.empty() ||
+        after(runs.back().first_number, runs.back().transforms.size() / keys.size()) != number)
+      runs.push_back({number});
+    runs.back().transforms.insert(runs.back().transforms.end(), keys.begin(), keys.end());
+  }
+  return cells;
+}
+
 }  // namespace
 
 Prototype* Prototypes::receive_geometry(const Record& record, Vec3d origin) {
@@ -140,11 +173,55 @@ void Prototypes::add_volume(const Record& record, const std::function<Transform(
   add_copies(outer, keep(inner, std::array{fill(inner.key)}, 1, {}, false), record.place());
 }
 
-void Prototypes::finish() {
+// It can then be multiplied out at the cost of a few instances. It stays as it is if the cells
+// would be too many.
+void Prototypes::gather_into_cells(Prototype& wide) {
+  constexpr size_t kMostCells = 1024;
+  std::map<Cell, Prototype*> holders = {{std::nullopt, &wide}};
+  uint64_t entries = 0;
+  for (const Copies& copies : wide.copies) {
+    for (const auto& [cell, runs] : runs_by_cell(copies, transforms_)) {
+      holders.try_emplace(cell);
+      entries += runs.size();
+    }
+    if (holders.size() > kMostCells || (entries + holders.size()) * kEntryBytes > memory_ / 2)
+      return;
+  }
+  wide.inner_instances = 0;
+  for (const Copies& copies : std::exchange(wide.copies, {})) {
+    for (const auto& [cell, runs] : runs_by_cell(copies, transforms_)) {
+      Prototype*& holder = holders[cell];
+      if (holder == nullptr) holder = &cells_.emplace_back();
+      for (const auto& [first_number, transforms] : runs)
+        add_copies(
+            *holder,
+            keep(*copies.prototype, transforms, copies.key_count, first_number, copies.is_animated),
+            wide.place);
+    }
+  }
+  for (const auto& [cell, holder] : holders) {
+    if (!cell) continue;
+    holder->key = hash_bytes(bytes_of(std::span<const double>(*cell)), wide.key) | 1;
+    holder->depth = 0;  // It is no level of the source's.
+    close(*holder);
+    add_copies(wide, keep(*holder, std::array{Transform{}}, 1, {}, false), wide.place);
+  }
+}
+
+void Prototypes::finish(Warnings& warnings) {
   if (waiting_.size() == 0) return;
+  for (Prototype* prototype : std::exchange(closed_, {})) {
+    if (prototype->is_wide()) gather_into_cells(*prototype);
+    closed_.push_back(prototype);
+  }
   plan_nests(closed_);
   for (const Prototype* prototype : closed_) {
     if (!prototype->is_nest) continue;
+    if (prototype->is_wide()) {
+      warnings.unsupported(Unsupported::kGeometry, prototype->place,
+                           "nested instances that lie so far apart, and are too many to multiply "
+                           "out, are placed only roughly");
+    }
     place_members(*prototype, {Transform::translate(-origin_of_nest(*prototype))},
                   {.place = prototype->place, .nest = key_of_nest(*prototype)});
   }

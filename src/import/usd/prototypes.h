@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <map>
 
 #include "bake/hull/spool.h"
@@ -8,6 +9,7 @@
 #include "import/transform_keys.h"
 #include "import/usd/nest_plan.h"
 #include "import/usd/records.h"
+#include "import/warnings.h"
 
 namespace ferry::usd {
 
@@ -29,7 +31,7 @@ class Prototypes {
   // in the record's own.
   void add_volume(const Record& record, const std::function<Transform(AssetKey)>& fill);
   // Call it once all the meshes have been made.
-  void finish();
+  void finish(Warnings& warnings);
 
  private:
   // Where an instance stands, and which primvars it has.
@@ -59,6 +61,7 @@ class Prototypes {
 
   Prototype& open(const Json& name);
   void close(Prototype& prototype);
+  void gather_into_cells(Prototype& wide);
   void charge_entry(const std::string& place, std::string_view what);
   Copies keep(Prototype& prototype, std::span<const Transform> transforms, size_t key_count,
               InstanceNumber first_number, bool is_animated);
@@ -75,6 +78,7 @@ class Prototypes {
   uint64_t memory_;
   std::filesystem::path scratch_;
   std::map<std::string, Prototype> prototypes_;
+  std::deque<Prototype> cells_;
   std::vector<Prototype*> closed_;  // In that order.
   SpillArray<Transform> transforms_{scratch_};
   Spool waiting_{scratch_};

@@ -91,7 +91,7 @@ class StreamReader {
 
   ImportedShot finish(const Record& record) {
     tasks_.finish();
-    prototypes_.finish();
+    prototypes_.finish(warnings_);
     const Json fields = record.fields();
     ImportedShot imported{.shot = parse_shot(fields["shot"].text(), record.place()),
                           .has_camera = fields["has_camera"].boolean_or(false),

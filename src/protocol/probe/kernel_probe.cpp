@@ -44,7 +44,7 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid,
   const Transform place = Transform::translate(grid.is_wide() ? scene.far_place : Vec3d{});
   ScenePart parts;
   std::vector<BakedPrototype> prototypes{
-      bake_prototype(kPrototype, std::array{scene.prototype(0)}, blobs),
+      bake_prototype(kPrototype, std::array{scene.prototype(0), scene.lining()}, blobs),
       bake_cut_prototype(kPrototype + 1, std::array{scene.prototype(1)}, kPartBytes, blobs, parts)};
   std::vector<Mesh> meshes = scene.meshes();
   meshes.push_back(ProbeMotion::bending(scene.prototype(0)));
@@ -67,6 +67,7 @@ std::shared_ptr<const SceneIndex> bake(const ProbeScene& scene, AnchorGrid grid,
         Instance::place(i + 1, kPrototype + i, prototypes[i].bounds, to_world, grid.is_wide())
             .value());
     if (is_stone) parts.names.objects.add(scene.materials[i].name);
+    if (i == 0) instances.back().pose.object = name_key(scene.materials[i].name);
     for (const EmissiveTriangle& row : prototypes[i].lights) {
       const auto [light, anchor, still] = LightPlacer(instances.back())(row, grid);
       lights.push_back(light);

@@ -296,6 +296,10 @@ Mesh ProbeScene::far_mesh() {
 
 Mesh ProbeScene::prototype(size_t number) const { return stone(number, materials[number], {}); }
 
+Mesh ProbeScene::lining() const {
+  return stone(materials.size(), {"shell"}, Transform::scale({0.8, 0.8, 0.8}));
+}
+
 Transform ProbeScene::prototype_to_world(size_t number) {
   return place_of(number) * Transform::rotate(25, {1, 2, 3}) * Transform::scale({-1.1, 0.8, 1});
 }

@@ -30,6 +30,8 @@ struct ProbeScene {
   // The first stones are instances: one of a whole prototype, and one of a cut one.
   static constexpr size_t kPrototypes = 2;
   Mesh prototype(size_t number) const;
+  // It lies within the first, in its prototype, and bounds none of its walks.
+  Mesh lining() const;
   static Transform prototype_to_world(size_t number);
 };
 

@@ -144,6 +144,8 @@ Shot redressed(Shot shot) {
                       {"hair_r_tint", kDim},
                       {"hair_tt_tint", kDim},
                       {"hair_trt_tint", kDim}}},
+                    // An instance places this one.
+                    {"plastic", {{"subsurface_weight", 1.0f}, {"subsurface_radius", 0.3f}}},
                     // The steps of these two are shorter than a clearance.
                     {"clay", {{"subsurface_weight", 1.0f}, {"subsurface_radius", 1e-12f}}},
                     {"plaster", {{"subsurface_weight", 0.7f}, {"subsurface_radius", 1e-6f}}},
@@ -223,6 +225,11 @@ Shot partly_seen(Shot shot) {
                      {{"transmission_weight", 0.3f},
                       {"diffuse_transmission", Rgb::gray(0.5f)},
                       {"diffuse_weight", 0.5f}}}};
+  const MeshShape awning{{{-3, 2, -2}, {3, 2, -2}, {0, 0, 3}}, {{0, 1, 2}}, "floor", 0.6f, 0.3f};
+  shot.lights.push_back(
+      {.source =
+           AreaLight{.shape = awning, .radiance = kWarm, .two_sided = true, .opaque = false}});
+  shot.emitters = {{"floor", 1.5f}};
   shot.objects = {{.name = "s*", .casts_shadows = false},
                   {.name = "*l*", .visible_in_diffuse = false, .visible_in_refractions = false},
                   {.name = "*r*",

@@ -237,8 +237,8 @@ bool ObjectRules::fog_blocks(LinkSet blockers) const {
   return blockers == 0 || blocks(kFog, blockers);
 }
 
-AreaLightVisibility ObjectRules::visibility_of_shot_lights() const {
-  const Traits& traits = traits_of(name_key(kNameOfShotLights));
+AreaLightVisibility ObjectRules::visibility_of_shot_light(NameKey object) const {
+  const Traits& traits = traits_of(object != 0 ? object : name_key(kNameOfShotLights));
   return {traits.is_hidden, !traits.is_seen(Sight::kCamera)};
 }
 

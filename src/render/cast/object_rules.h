@@ -56,7 +56,8 @@ class ObjectRules {
   bool shot_lights_block(LinkSet blockers) const;
   bool fog_blocks(LinkSet blockers) const;
 
-  AreaLightVisibility visibility_of_shot_lights() const;
+  // Of one that lies on this object, or with zero on none.
+  AreaLightVisibility visibility_of_shot_light(NameKey object) const;
 
   // Zero for the air, and for every solid of a shot in which nothing absorbs.
   Solid solid_of(Medium medium, NameKey object) const;

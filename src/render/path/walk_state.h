@@ -24,9 +24,9 @@ struct WalkState {
   Vec3f start;
   Vec3f start_excess;
   uint32_t outward = 0;
-  uint32_t object = 0;  // The low half of the NameKey of the object that it entered.
-  Rgb weight;           // On the path's throughput, before this step.
-  float length = 0;     // To the next collision.
+  uint32_t body = 0;  // The one that it entered, as Surfaces::body has it.
+  Rgb weight;         // On the path's throughput, before this step.
+  float length = 0;   // To the next collision.
   // The medium, as the textures gave it at the start.
   std::array<ShortFloat, 3> extinction{};
   std::array<ShortFloat, 3> absorbed{};

@@ -9,12 +9,19 @@ AreaLightHit light_of(const Frame& frame, const PathRay& path, const Hit& hit) {
   return {hit.distance, hit.primitive, frame.time_for_lights(path.key)};
 }
 
+// As `seen_glow` has it for the object's own glow.
+bool withholds_light(const ObjectRules& rules, NameKey object, const PathRay& path) {
+  return object != 0 && (!rules.sees(path.sight(), object) ||
+                         (path.kind() == RayKind::kSpread && rules.is_only_sampled(object)));
+}
+
 // As the path sees it from where it last scattered.
 AreaLightSurface seen_light(const Frame& frame, const PathRay& path, AreaLightHit hit) {
   hit.distance += path.behind;
   AreaLightSurface light =
       frame.lights.surface(frame.receiver_of(path), path.ray.direction, hit, path.kind());
-  if (frame.objects.is_counted(frame.lights.traits_of(hit.emitter), path.counted_lights))
+  if (frame.objects.is_counted(frame.lights.traits_of(hit.emitter), path.counted_lights) ||
+      withholds_light(frame.objects, frame.lights.areas().object_of(hit.emitter), path))
     light.emission = {};
   return light;
 }
@@ -141,6 +148,9 @@ void LightMeeting::add_twin_lights(const Landing& landing, int lane, const AreaL
   const PathRay& path = *landing.path;
   for (const AreaLightHit twin : frame_.lights.twins_of(path.ray, first)) {
     if (path.kind() != RayKind::kSpread && hides_shot_light(frame_, path.ray, first, twin))
+      continue;
+    if (path.kind() == RayKind::kCamera &&
+        frame_.lights.areas().is_faded_out(path.ray, twin, first.distance))
       continue;
     if (landing.hit.kind != Hit::Kind::kClearLight ||
         !meets_next(frame_, path.ray, light_of(frame_, path, landing.hit), twin))

@@ -295,7 +295,8 @@ void Shader::shade_primitives(SurfaceHits& hits) {
   }
   SurfacePoints point = surfaces.point;
   meeting_.on_primitives(packet, primitives, surfaces_.parameters, point);
-  scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects);
+  scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects,
+          &surfaces);
   if (frame_.shot.aovs.motion) add_motion_vectors(frame_, packet, primitives);
   if (kept_ == nullptr) return;
   kept_->add(packet, packet.live && !glowing && !meeting_.met(),
@@ -383,7 +384,8 @@ void Shader::add_first_hit(Landing& landing, Vec3d in_scene, Rgb albedo, Vec3f n
 }
 
 void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
-                     const Emissions& emission, const PerLane<NameKey>& objects) {
+                     const Emissions& emission, const PerLane<NameKey>& objects,
+                     const Surfaces* hit) {
   const Mask emits = packet.live && !is_black(emission.radiance);
   Mask glowing = emits;
   for (const auto& twin : meeting_.twins()) glowing = glowing || Mask::of_bits(1U << twin.lane);
@@ -410,19 +412,21 @@ void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& po
     }
   }
 
-  if (any(bouncing)) lacking = lacking || bounce(packet, bouncing, point, objects, glowing);
+  if (any(bouncing)) lacking = lacking || bounce(packet, bouncing, point, objects, glowing, hit);
   for (const int lane : lacking) packet.landings[lane]->reads = texturing_.reads_of(lane);
 }
 
 // Casts the shadow rays and the next rays from `surfaces_`. Returns the lanes that lacked a page.
 Mask Shader::bounce(const Packet& packet, Mask lanes, const SurfacePoints& point,
-                    const PerLane<NameKey>& objects, Mask glowing) {
+                    const PerLane<NameKey>& objects, Mask glowing, const Surfaces* hit) {
   const Vertices vertices(frame_, packet, lanes, point, surfaces_,
                           unlinked_from(frame_.objects, objects), unblocked_by(frame_, objects));
   const Mask lacking = vertices.sample_lights(texturing_);
   if (!samples_bsdfs_) return lacking;
-  if (const Mask entering = vertices.sample_bsdfs(glowing); any(entering))
-    Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, objects});
+  if (const Mask entering = vertices.sample_bsdfs(glowing); any(entering)) {
+    FERRY_ASSERT(hit != nullptr);
+    Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, *hit});
+  }
   return lacking;
 }
 

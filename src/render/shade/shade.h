@@ -59,10 +59,12 @@ class Shader {
   void shade_primitives(SurfaceHits& hits);
   void relight(Packet& packet, const PerLane<const uint8_t*>& kept);
   void shade_collisions(Packet& packet, const PerLane<HitPrimitive>& bricks);
+  // These two need `hit` if any of `surfaces_` may begin a walk.
   void scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,
-               const Emissions& emission, const PerLane<NameKey>& objects);
+               const Emissions& emission, const PerLane<NameKey>& objects,
+               const Surfaces* hit = nullptr);
   Mask bounce(const Packet& packet, Mask lanes, const SurfacePoints& point,
-              const PerLane<NameKey>& objects, Mask glowing);
+              const PerLane<NameKey>& objects, Mask glowing, const Surfaces* hit = nullptr);
   Floats cross_last_panes(const Packet& packet, Mask lanes, Mask glowing,
                           const SurfacePoints& point) const;
   void add_emission(const Packet& packet, int lane, Rgb light, const LightTraits& traits) const;

@@ -51,9 +51,8 @@ void Shader::meet_boundaries(Packet& packet, const PerLane<HitPrimitive>& primit
     return gather(
         [&](int lane) -> bool { return is_so(packet.paths[lane]->walk, surfaces.objects[lane]); });
   };
-  const Mask own = where([](const WalkState& walk, NameKey object) {
-    return walk.object == static_cast<uint32_t>(object);
-  });
+  const Mask own =
+      gather([&](int lane) { return packet.paths[lane]->walk.body == surfaces.body(lane); });
   Mask bounds = own;
   if (surfaces_.extras && any(!own)) {
     bounds = own || (gather(*surfaces_.extras, &SurfaceExtras::subsurface_weight) > 0 &&

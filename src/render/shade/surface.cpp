@@ -233,6 +233,15 @@ SurfaceExtras Surfaces::extras(int lane) const {
                               : SurfaceExtras{};
 }
 
+uint32_t Surfaces::body(int lane) const {
+  static const NameKey kAnyMesh = name_key(kNameOfAnyMesh);
+  const HitPrimitive& hit = hits[lane];
+  const RegionMaterial& material = *materials[lane];
+  if (hit.pose == nullptr || hit.pose->object == 0) return static_cast<uint32_t>(material.object);
+  return static_cast<uint32_t>(
+      hash_of(*hit.instance_id, material.object == kAnyMesh ? material.name : material.object));
+}
+
 TextureMath Surfaces::math(int lane, const TextureBinding& binding) const {
   const Region& region = *hits[lane].region;
   return region.is_extended() ? region.maths[&binding - region.bindings.data()] : TextureMath{};

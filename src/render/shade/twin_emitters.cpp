@@ -130,7 +130,8 @@ bool hides_shot_light(const Frame& frame, const Ray& ray, const HitPrimitive& pr
   const LandingPlace place{
       {in_lane(points.position, 0), in_lane(points.normal, 0), points.clearance[0]}, &primitive};
   return depth_behind(frame, ray, place.point, light) >
-         rounding_between({place, frame.lights.anchor_of(light.emitter)}, reach_of(frame, light));
+         rounding_between({place, frame.lights.anchor_of(light.emitter)}, reach_of(frame, light)) +
+             frame.lights.areas().slack_of(light.emitter);
 }
 
 bool hides_shot_light(const Frame& frame, const Ray& ray, const AreaLightHit& first,

@@ -430,11 +430,11 @@ void Vertices::cross_pane(int lane, Throughput throughput, bool is_charged) cons
   const Ray ray = in_lane(spawn(packet_.ray.direction), lane);
   PathRay& next = packet_.result(lane).next.emplace(beyond_pane(frame_, path, ray, throughput));
   if (is_charged) ++next.charged_panes;
-  if (path.role == PathRay::Role::kPath && path.kind() != RayKind::kSpread &&
-      packet_.landings[lane]->hit.kind != Hit::Kind::kClearLight)
+  const bool is_light = packet_.landings[lane]->hit.kind == Hit::Kind::kClearLight;
+  if (path.role == PathRay::Role::kPath && path.kind() != RayKind::kSpread && !is_light)
     next.states = frame_.states_after(path, PathEvent::kSmoothGlass);
   if (frame_.objects.has_forks() && path.role == PathRay::Role::kPath &&
-      path.kind() != RayKind::kSpread)
+      path.kind() != RayKind::kSpread && (!is_light || path.bounce == 0))
     next.lobe = Sight::kRefraction;
   next.cone_width = ShortFloat(packet_.cone_width[lane]);
 }

@@ -59,7 +59,7 @@ void Walks::begin(const Frame& frame, const Packet& packet, Mask lanes, const Wa
     next.walk = {.start = next.ray.origin,
                  .start_excess = next.ray.excess,
                  .outward = packed_outward[lane],
-                 .object = static_cast<uint32_t>(starts.objects[lane]),
+                 .body = starts.surfaces.body(lane),
                  .extinction = shortened(in_lane(medium.extinction, lane)),
                  .absorbed = shortened(in_lane(medium.absorbed, lane)),
                  .anisotropy = static_cast<int16_t>(medium.anisotropy[lane] / kAnisotropyUnit),

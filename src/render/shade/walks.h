@@ -7,7 +7,7 @@
 // forwarded, and nothing depends on where the regions were cut. A walk samples no light until it
 // comes out, where the path bounces as from a white diffuse surface (shade_walks.cpp).
 //
-// Its *boundaries* are the surfaces of the object that it entered, and all others that have
+// Its *boundaries* are the surfaces of the body that it entered, and all others that have
 // subsurface. It counts those that it goes into and out of, so overlapping parts are one solid.
 //
 // A mesh may be open. A walk that rises past the plane in which it began, with no boundary ahead,
@@ -18,7 +18,7 @@ namespace ferry {
 struct WalkStarts {
   const SurfacePoints& point;
   const PerLane<SurfaceExtras>& extras;
-  const PerLane<NameKey>& objects;
+  const Surfaces& surfaces;
 };
 
 // The walks that some of a packet's paths are on.

@@ -54,19 +54,27 @@ Walk AreaLights::visit_hits(const Ray& ray, float time, const float& limit, Visi
 }
 
 AreaLights::AreaLights(std::span<const Light> lights, const LightControls& controls,
-                       Vec3d scene_origin, AnchorGrid grid, LightFiles& files,
-                       const LightImageLoader& load) {
+                       const BakedGlows& glows, Vec3d scene_origin, AnchorGrid grid,
+                       LightFiles& files, const LightImageLoader& load) {
   std::vector<std::pair<const AreaLight*, const Light*>> by_shape;
   for (const Light& light : lights) {
     const auto* area = std::get_if<AreaLight>(&light.source);
-    if (area != nullptr && !controls.hides_area_lights()) by_shape.emplace_back(area, &light);
+    if (area != nullptr && !controls.visibility_of(light).is_hidden)
+      by_shape.emplace_back(area, &light);
   }
   std::ranges::stable_sort(by_shape, {}, [](const auto& one) { return one.first->shape.index(); });
 
-  if (!controls.hides_area_lights()) add_balls(lights, controls, scene_origin, grid);
+  add_balls(lights, controls, scene_origin, grid);
   for (const auto& [area, light] : by_shape) {
     Finish finish{controls.color(area->radiance, *light), area->reflectance, area->two_sided,
                   controls.traits(*light), grid.anchor_of(place_of(*light) - scene_origin)};
+    finish.object = object_under(*light);
+    if (finish.object != 0) {
+      const Rgb of_group = controls.factor_of(LightGroups::name_of(*light));
+      finish.radiance =
+          controls.color(area->radiance, *light, glows.factor_on(finish.object, of_group));
+      finish.traits.group = glows.group_on(finish.object, finish.traits.group);
+    }
     const Vec3d origin = scene_origin + to_double(finish.anchor);
     finish.first_emitter = size();
     finish.course = add_course(*light, scene_origin);
@@ -103,7 +111,7 @@ void AreaLights::add_balls(std::span<const Light> lights, const LightControls& c
   uint32_t lamps = 0;
   for (const Light& light : lights) {
     const auto* spot = std::get_if<SpotLight>(&light.source);
-    if (spot != nullptr && spot->has_shown_ball()) {
+    if (spot != nullptr && spot->has_shown_ball() && !controls.visibility_of(light).is_hidden) {
       LightTraits traits = controls.traits(light);
       traits.visible_to_camera = traits.opaque = false;
       traits.is_only_mirrored = true;
@@ -144,8 +152,10 @@ void AreaLights::add(const RectangleShape& rectangle, Vec3d origin, float anchor
 void AreaLights::add(const MeshShape& mesh, Vec3d origin, float anchor_margin) {
   const auto corner = [&](uint32_t i) { return to_float(mesh.positions[i] - origin); };
   for (const auto [a, b, c] : mesh.triangles) {
-    triangles_.push_back({{corner(a), corner(b), corner(c)}, anchor_margin});
+    triangles_.push_back({{corner(a), corner(b), corner(c)}, anchor_margin, mesh.slack});
   }
+  finishes_.back().slack = mesh.slack;
+  finishes_.back().is_faded = mesh.opacity < 1;
 }
 
 EmitterBounds AreaLights::bounds(uint32_t emitter) const {
@@ -269,9 +279,9 @@ LightSamples AreaLights::sample_triangles(Mask lanes, Words emitters, const Rece
     finishes[lane] = &finishes_[finish_of_[emitters[lane]]];
   }
   const WideVec3 anchors = gather(finishes, &Finish::anchor);
-  const auto points =
-      EmitterTriangle::sample(lanes, corners, receivers.about(anchors), u,
-                              gather(finishes, &Finish::two_sided), 0, margin_of_anchor(anchors));
+  const auto points = EmitterTriangle::sample(
+      lanes, corners, receivers.about(anchors), u, gather(finishes, &Finish::two_sided),
+      gather(finishes, &Finish::slack), margin_of_anchor(anchors));
   return {points.direction, points.distance, gather(finishes, &Finish::radiance), points.pdf};
 }
 
@@ -291,12 +301,19 @@ std::optional<AreaLightHit> AreaLights::intersect(const Ray& ray, float limit, R
   visit_hits(ray, time, best.distance, [&](AreaLightHit hit) {
     const bool is_nearer =
         std::pair(hit.distance, hit.emitter) < std::pair(best.distance, best.emitter);
-    if (is_nearer && traits(hit.emitter).stops(kind, unlinked)) best = hit;
+    if (is_nearer && traits(hit.emitter).stops(kind, unlinked) &&
+        !(kind == RayKind::kCamera && is_faded_out(ray, hit, limit)))
+      best = hit;
     return Walk::kContinue;
   });
   if (best.emitter == size() || best.distance == kInfinity || is_shaded(ray, best, limit))
     return std::nullopt;
   return best;
+}
+
+bool AreaLights::is_faded_out(const Ray& ray, const AreaLightHit& hit, float surface) const {
+  return finishes_[finish_of_[hit.emitter]].is_faded &&
+         surface - hit.distance > hit.distance - shadow_distance(ray, hit);
 }
 
 bool AreaLights::is_shaded(const Ray& ray, const AreaLightHit& hit, float blocker) const {

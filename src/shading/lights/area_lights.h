@@ -6,7 +6,7 @@
 #include "geometry/anchor_grid.h"
 #include "geometry/bvh_builder.h"
 #include "shading/lights/area_pattern.h"
-#include "shading/lights/light_controls.h"
+#include "shading/lights/baked_glows.h"
 #include "shading/lights/light_course.h"
 #include "shading/lights/shapes.h"
 
@@ -33,8 +33,8 @@ class AreaLights {
   static constexpr float kBeyondMargins = 1 + 0x1p-6f;
 
   // Takes the area lights from among `lights`, and as a sphere each spot's ball that shows.
-  AreaLights(std::span<const Light> lights, const LightControls& controls, Vec3d scene_origin,
-             AnchorGrid grid, LightFiles& files, const LightImageLoader& load);
+  AreaLights(std::span<const Light> lights, const LightControls& controls, const BakedGlows& glows,
+             Vec3d scene_origin, AnchorGrid grid, LightFiles& files, const LightImageLoader& load);
 
   uint32_t size() const { return static_cast<uint32_t>(finish_of_.size()); }
   Vec3f anchor(uint32_t emitter) const { return finishes_[finish_of_[emitter]].anchor; }
@@ -51,6 +51,9 @@ class AreaLights {
   const LightTraits& traits(uint32_t emitter) const {
     return finishes_[finish_of_[emitter]].traits;
   }
+  // These two are as in MeshShape, and zero for any other light.
+  NameKey object_of(uint32_t emitter) const { return finishes_[finish_of_[emitter]].object; }
+  float slack_of(uint32_t emitter) const { return finishes_[finish_of_[emitter]].slack; }
   // Of a spot's ball: how many point lights and spots come before it in the shot.
   uint32_t lamp_of(uint32_t emitter) const { return finishes_[finish_of_[emitter]].lamp; }
   // Of the lights at rest.
@@ -68,6 +71,8 @@ class AreaLights {
   std::vector<AreaLightHit> twins_of(const Ray& ray, const AreaLightHit& first) const;
   // Where a shadow ray that was aimed at that hit would stop.
   float shadow_distance(const Ray& ray, const AreaLightHit& hit) const;
+  // Whether the ray has gone through the object that the light lies on, to a surface so far along.
+  bool is_faded_out(const Ray& ray, const AreaLightHit& hit, float surface) const;
   bool occludes(const Ray& ray, float distance, float time) const;
   AreaLightSurface surface(const Receiver& from, Vec3f direction, const AreaLightHit& hit) const;
 
@@ -86,6 +91,9 @@ class AreaLights {
     uint32_t pattern = kNone;
     uint32_t first_emitter = 0;
     const LightCourse* course = nullptr;
+    NameKey object = 0;
+    float slack = 0;
+    bool is_faded = false;
   };
 
   const LightCourse* add_course(const Light& light, Vec3d scene_origin);

@@ -23,14 +23,25 @@ BakedGlows::BakedGlows(std::span<const EmitterSetting> settings, const LightCont
     setting.fall_back_on(rest);
     const std::string_view group = LightGroups::name_of(setting);
     const Rgb own = setting.tint.value_or(Rgb::gray(1)) * setting.gain.value_or(1);
-    return Control{scaled_light(controls.factor_of(group), own), controls.groups().of(group)};
+    return Control{scaled_light(controls.factor_of(group), own), own, controls.groups().of(group),
+                   setting.group.has_value()};
   };
   of_the_rest_ = control({});
   for (const auto& [object, setting] : named) by_object_[object] = control(setting);
 }
 
+Rgb BakedGlows::factor_on(NameKey object, Rgb of_own_group) const {
+  const Control& control = control_of(object);
+  return control.sets_group ? control.factor : scaled_light(of_own_group, control.own_factor);
+}
+
+LightGroup BakedGlows::group_on(NameKey object, LightGroup own) const {
+  const Control& control = control_of(object);
+  return control.sets_group ? control.group : own;
+}
+
 size_t BakedGlows::resident_bytes() const {
-  constexpr size_t kNodeBytes = 48;
+  constexpr size_t kNodeBytes = 64;
   return by_object_.size() * kNodeBytes + (by_object_.bucket_count() - 1) * sizeof(void*);
 }
 

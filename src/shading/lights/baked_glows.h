@@ -22,13 +22,18 @@ class BakedGlows {
     return scaled_light(baked, control_of(object).factor, gamut_);
   }
   LightTraits traits(NameKey object) const { return {.group = control_of(object).group}; }
+  // For a light that lies on the object, given what its own group would make them.
+  Rgb factor_on(NameKey object, Rgb of_own_group) const;
+  LightGroup group_on(NameKey object, LightGroup own) const;
 
   size_t resident_bytes() const;
 
  private:
   struct Control {
     Rgb factor = Rgb::gray(1);
+    Rgb own_factor = Rgb::gray(1);  // Without the group's.
     LightGroup group = 0;
+    bool sets_group = false;
   };
 
   const Control& control_of(NameKey object) const {

@@ -19,7 +19,17 @@ Rgb share_without_clipping(Rgb stated) {
   return at_least(acescg_from_rec709(stated), 0) / acescg_from_rec709(clipped);
 }
 
+const MeshShape* mesh_of(const Light& light) {
+  const auto* area = std::get_if<AreaLight>(&light.source);
+  return area != nullptr ? std::get_if<MeshShape>(&area->shape) : nullptr;
+}
+
 }  // namespace
+
+NameKey object_under(const Light& light) {
+  const MeshShape* mesh = mesh_of(light);
+  return mesh == nullptr || mesh->object.empty() ? 0 : name_key(mesh->object);
+}
 
 Rgb scaled_light(Rgb color, Rgb factor) {
   if (factor == Rgb::gray(1)) return color;
@@ -48,9 +58,9 @@ Rgb filtered_light(Rgb light, Rgb filter) {
   return scaled_light(light, filter, ColorSpace::kAcescg);
 }
 
-LightControls::LightControls(const Shot& shot, AreaLightVisibility areas,
+LightControls::LightControls(const Shot& shot, VisibilityFinder find_visibility,
                              std::shared_ptr<const LinkTable> receivers)
-    : areas_(areas),
+    : find_visibility_(std::move(find_visibility)),
       takes_acescg_(shot.color_space == ColorSpace::kAcescg && !shot.convert_colors),
       gamut_(shot.convert_colors ? shot.color_space : ColorSpace::kRec709),
       groups_(shot),
@@ -61,8 +71,7 @@ LightControls::LightControls(const Shot& shot, AreaLightVisibility areas,
   for (const GroupSetting& group : shot.groups) factors_[group.name] = group.tint * group.gain;
 }
 
-Rgb LightControls::color(Rgb stated, const Light& light) const {
-  Rgb factor = factor_of(LightGroups::name_of(light));
+Rgb LightControls::color(Rgb stated, const Light& light, Rgb factor) const {
   if (light.exposure != 0) factor *= to_float(elementary::exp2(double{light.exposure}));
   if (light.temperature) {
     const Rgb glow = color_of_temperature(*light.temperature);
@@ -71,9 +80,15 @@ Rgb LightControls::color(Rgb stated, const Light& light) const {
   return scaled_light(stated, factor, gamut_);
 }
 
+AreaLightVisibility LightControls::visibility_of(const Light& light) const {
+  return find_visibility_ ? find_visibility_(object_under(light)) : AreaLightVisibility{};
+}
+
 LightTraits LightControls::traits(const Light& light) const {
   const auto* area = std::get_if<AreaLight>(&light.source);
-  const bool is_off_camera = areas_.is_off_camera && area != nullptr;
+  const bool is_off_camera = area != nullptr && visibility_of(light).is_off_camera;
+  const MeshShape* mesh = mesh_of(light);
+  const float opacity = mesh != nullptr ? mesh->opacity : 1;
   return {groups_.of(light),
           receivers_.of(light),
           blockers_.of(light),
@@ -83,8 +98,8 @@ LightTraits LightControls::traits(const Light& light) const {
           area == nullptr || area->opaque,
           false,
           true,
-          light.diffuse,
-          light.specular,
+          light.diffuse * opacity,
+          light.specular * opacity,
           filters_->of(light)};
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <memory>
 
+#include "base/name_id.h"
 #include "shading/lights/light_filters.h"
 #include "shading/lights/light_groups.h"
 #include "shading/lights/link_sets.h"
@@ -77,7 +79,10 @@ Rgb filtered_light(Rgb light, Rgb filter);
 
 inline bool is_beyond_rec709(Rgb color) { return min(min(color.r, color.g), color.b) < 0; }
 
-// What a shot's `objects` say of the object that its area lights are.
+// The object of the scene that a light lies on, or zero.
+NameKey object_under(const Light& light);
+
+// What a shot's `objects` say of the object that an area light is a part of.
 struct AreaLightVisibility {
   bool is_hidden = false;
   bool is_off_camera = false;
@@ -86,16 +91,23 @@ struct AreaLightVisibility {
 // Applies one shot's settings to each of its lights.
 class LightControls {
  public:
+  // It is given an area light's `object_under`.
+  using VisibilityFinder = std::function<AreaLightVisibility(NameKey)>;
+
   LightControls() : LightControls(Shot{}) {}
   // `receivers` is that of the lists of `illuminates`, and is needed only if the shot has any.
   explicit LightControls(
-      const Shot& shot, AreaLightVisibility areas = {},
+      const Shot& shot, VisibilityFinder find_visibility = {},
       std::shared_ptr<const LinkTable> receivers = std::make_shared<LinkTable>());
 
   // One of a light's colours, after its exposure, its temperature and its group's gain and tint.
-  Rgb color(Rgb stated, const Light& light) const;
+  Rgb color(Rgb stated, const Light& light) const {
+    return color(stated, light, factor_of(LightGroups::name_of(light)));
+  }
+  // The same, with another factor than its group's.
+  Rgb color(Rgb stated, const Light& light, Rgb factor) const;
   LightTraits traits(const Light& light) const;
-  bool hides_area_lights() const { return areas_.is_hidden; }
+  AreaLightVisibility visibility_of(const Light& light) const;
   const std::shared_ptr<const LinkTable>& receiver_table() const { return receiver_table_; }
   const std::shared_ptr<const LightFilters>& filters() const { return filters_; }
   const LightGroups& groups() const { return groups_; }
@@ -105,7 +117,7 @@ class LightControls {
   ColorSpace gamut() const { return gamut_; }
 
  private:
-  AreaLightVisibility areas_;
+  VisibilityFinder find_visibility_;
   bool takes_acescg_;  // Its colours are in ACEScg as they are stated, and nothing converts them.
   ColorSpace gamut_;
   LightGroups groups_;

@@ -38,6 +38,7 @@ class LightCourse {
   static std::unique_ptr<const LightCourse> of(const Light& light, Vec3d scene_origin);
   LightCourse(Course course, Vec3d pivot) : course_(std::move(course)), pivot_(pivot) {}
 
+  Transform transform_at(double time) const;
   LightPose at(float time) const { return LightPose(transform_at(time)); }
   // Of the light's point that is there at that time, in lengths for the whole shutter.
   Vec3f velocity(Vec3d point, float time) const;
@@ -48,8 +49,6 @@ class LightCourse {
   size_t resident_bytes() const { return sizeof(*this) + course_.legs().size_bytes(); }
 
  private:
-  Transform transform_at(double time) const;
-
   Course course_;  // About the pivot.
   Vec3d pivot_;
 };

@@ -82,7 +82,7 @@ struct LightOrigin {
   LightTraits traits;
   const TextureBinding* texture = nullptr;
   Vec2f uv;
-  NameKey object = 0;  // Of a row of the light table.
+  NameKey object = 0;  // Of a row of the light table, or that a light of the shot lies on.
 };
 
 template <Real T>

@@ -133,7 +133,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
                Vec3d scene_origin, const ImageLoader& load_image, const LightControls& controls,
                const RowFilter& keeps_row, const LightAnchors& anchors,
                std::span<const RowMotion> row_motions, BakedGlows baked)
-    : areas_(shot_lights, controls, scene_origin, anchors.grid, files_, load_image),
+    : areas_(shot_lights, controls, baked, scene_origin, anchors.grid, files_, load_image),
       table_(table),
       row_anchors_(anchors.of_rows),
       moving_rows_(table, row_anchors_, row_motions),
@@ -151,7 +151,7 @@ Lights::Lights(std::span<const Light> shot_lights, std::span<const EmissiveTrian
   };
   for (const Light& light : shot_lights) {
     const LightTraits traits = controls.traits(light);
-    if (light.diffuse != 1 || light.specular != 1) has_lobe_factors_ = true;
+    if (traits.diffuse != 1 || traits.specular != 1) has_lobe_factors_ = true;
     const auto controlled = [&](auto source, auto color) {
       source.*color = controls.color(source.*color, light);
       return source;
@@ -396,6 +396,7 @@ LightSamples Lights::sample_at_rest(Mask lanes, Words emitters, const Receivers&
   const Mask lamps = lanes && !areas && emitters < first_row();
   const Mask rows = lanes && !areas && !lamps;
   LightSamples samples = any(areas) ? areas_.sample(areas, emitters, receivers, u) : LightSamples{};
+  for (const int lane : areas) origins[lane].object = areas_.object_of(emitters[lane]);
   if (any(lamps)) {
     const auto sample_lamp = [&](int lane) {
       return lamps_[emitters[lane] - first_lamp()].sample(

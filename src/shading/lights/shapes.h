@@ -62,6 +62,7 @@ struct EmitterDisk {
 struct EmitterTriangle {
   Corners corners;
   float anchor_margin = 0;
+  float own_slack = 0;  // It too is added to the margin.
 
   // Of a triangle in each of `lanes`. Where there is no sample the pdf is zero. `slack` is added to
   // the margin.

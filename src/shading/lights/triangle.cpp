@@ -105,13 +105,13 @@ class SphericalTriangle {
 
 float EmitterTriangle::pdf(const Receiver& receiver, Vec3f /*direction*/, float distance,
                            float slack) const {
-  const TriangleView<float> view(corners, receiver.position, slack, anchor_margin);
+  const TriangleView<float> view(corners, receiver.position, slack + own_slack, anchor_margin);
   if (!view.is_clear()) return 0;
   return view.is_near() ? SphericalTriangle(view).pdf() : view.area_pdf(distance);
 }
 
 double EmitterTriangle::solid_angle(Vec3f eye) const {
-  const TriangleView<float> view(corners, eye, 0, anchor_margin);
+  const TriangleView<float> view(corners, eye, own_slack, anchor_margin);
   return view.is_clear() ? 1 / SphericalTriangle(view).pdf() : 0;
 }
 
@@ -122,7 +122,7 @@ EmitterBounds EmitterTriangle::bounds(bool two_sided) const {
 }
 
 float EmitterTriangle::shadow_distance(const Ray& ray, float distance) const {
-  const TriangleView<float> view(corners, ray.origin, 0, anchor_margin);
+  const TriangleView<float> view(corners, ray.origin, own_slack, anchor_margin);
   return view.is_clear() ? view.shadow_distance(distance) : distance;
 }
 

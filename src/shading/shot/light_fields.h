@@ -97,6 +97,9 @@ void describe(Is<RectangleShape> auto& rectangle, auto& field) {
 void describe(Is<MeshShape> auto& mesh, auto& field) {
   field("positions", mesh.positions, required());
   field("triangles", mesh.triangles, required({0}));
+  unless_usual(field, "object", mesh.object, "");
+  unless_usual(field, "opacity", mesh.opacity, 1, kShare);
+  unless_usual(field, "slack", mesh.slack, 0, {0});
 }
 
 void describe(Is<AreaLight> auto& light, auto& field) {

@@ -95,6 +95,11 @@ inline constexpr uint32_t kImageCells = 8;
 struct MeshShape {
   std::vector<Vec3d> positions;
   std::vector<std::array<uint32_t, 3>> triangles;
+  // The object of the scene that it lies on, if any. What a shot's `objects` and `emitters` say of
+  // that holds for the light, as it would for the object's own glow.
+  std::string object;
+  float opacity = 1;  // That of the object. Below one, the camera sees the light only on that.
+  float slack = 0;    // How far it may stray from the object as they move.
 };
 
 // A factor on an area light's radiance, by the direction in which a ray leaves it.

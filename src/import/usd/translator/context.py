@@ -4,9 +4,8 @@ import copy
 from typing import Any
 
 import numpy
-from pxr import Usd, UsdGeom, UsdLux
+from pxr import Usd, UsdGeom
 
-from composition.distinct import distinct_prims
 from composition.samples import SHAPING, value_near
 from shutter import Shutter
 
@@ -24,7 +23,7 @@ class Context:
         self.request = request
         self.renders_in_acescg = False
         self.has_lighting = False  # A light, though it may give nothing at this frame.
-        self._searched_for_lights = set()  # Prototypes.
+        self.hidden = set()  # The paths of prims that are hidden now, and may show at another frame.
 
     def at(self, instant: float) -> "Context":
         """For a key of something that moves."""
@@ -64,11 +63,6 @@ class Context:
         if values.size and values.min() < 0:
             raise ValueError(f"{name} has the negative number {values.min()}")
         return values.view(numpy.uint32)
-
-    def note_lights_under(self, prim):
-        """Of a prim that is hidden now, and may show at another frame."""
-        if prim and not self.has_lighting:
-            self.has_lighting = any(each.HasAPI(UsdLux.LightAPI) for each in distinct_prims(prim, self._searched_for_lights))
 
     def cannot_read(self, prim: Usd.Prim, reason: str, kind: str = "geometry") -> None:
         self.unsupported(prim, kind, f"{reason}, so it is left out")

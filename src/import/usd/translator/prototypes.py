@@ -1,7 +1,9 @@
 """Divides what a stage shows into the world and prototypes, and writes both."""
 
 import dataclasses
+import functools
 import hashlib
+import itertools
 from collections.abc import Iterable
 
 import numpy
@@ -12,9 +14,9 @@ from composition.distinct import CopyCounter, require_few_readings
 from composition.identity import identity_of
 from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
-from composition.traversal import Scope, compose, is_projective
+from composition.traversal import Scope, compose, inverse_of, is_projective
 from geometry.curve_records import in_records
-from geometry.curves import read_curves
+from geometry.curves import read_curves, stretch_in
 from geometry.instance_tables import fit_a_table, write_tables
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
 from geometry.meshes import read_mesh, shown_subsets
@@ -57,6 +59,20 @@ class Space:
     visibility: dict = dataclasses.field(default_factory=dict)  # Of a part.
     has_numbers: bool = False  # Whether some instances within it have a table of primvars. An instance has just one.
     drawn: list = dataclasses.field(default_factory=list)  # The paths of what it draws, from the root on.
+    is_asset: bool = False  # Whether it is one of the stage's own prototypes, and not made for one prim.
+    libraries: set = dataclasses.field(default_factory=set)  # As an Object's.
+    # What has a `motion:blurScale` other than its instance's needs other keys. Each is a Space, by that scale.
+    blurs: dict = dataclasses.field(default_factory=dict)
+
+    def blurred_by(self, scale: float) -> "Space":
+        if scale not in self.blurs:
+            shared = {"instance": self.instance, "root": self.root, "drawn": self.drawn}
+            self.blurs[scale] = Space(digest(self.key, "blur", scale), is_asset=True, **shared)
+        return self.blurs[scale]
+
+    def pieces(self, scope: Scope) -> list[tuple[Scope, "Space"]]:
+        """What an instance in that scope places, each with the scope that gives its keys."""
+        return [(scope, self), *((scope.but(blur_scale=scale), piece) for scale, piece in self.blurs.items())]
 
 
 @dataclasses.dataclass
@@ -114,7 +130,7 @@ class SceneWriter:
             if self._traversal.is_drawn(scope):
                 items += self._own_items(prim, self._posed(prim, scope))
             if prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer):
-                items.append(Copies(prim, scope, self._native_prototype(prim, scope)))
+                items += [Copies(prim, *piece) for piece in self._native_prototype(prim, scope).pieces(scope)]
         if items and is_projective(scope.transform):
             self._context.cannot_read(prim, "a projective transform cannot be applied")
             return []
@@ -154,7 +170,7 @@ class SceneWriter:
             context.cannot_read(prim, f"the transform of a prim of the unknown type {kind} cannot be applied")
         elif may_draw(prim):
             context.cannot_read(prim, f"a prim of the type {kind} cannot be rendered", kind_of_refusal(prim))
-        elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim, scope.visibility)):
+        elif prim.HasAPI(UsdLux.LightAPI) and (light := read_light(context, prim, scope)):
             yield Copies(prim, scope, Space("", lights=[(light, IN_PLACE)]), [own_stretch(context, prim, scope, light)])
 
     def _spheres_of(self, prim, scope):
@@ -216,17 +232,20 @@ class SceneWriter:
         return self._prototype(instance, self._identities[shared], scope, self._traversal.under)
 
     def _instances_of(self, prim, scope):
-        instancer = PointInstancer(self._context, self._primvars, prim, scope)
+        instancers = functools.cache(lambda scale: PointInstancer(self._context, self._primvars, prim, scope.but(blur_scale=scale)))
+        instancer = instancers(scope.blur_scale)
         for index, path in enumerate(instancer.prototypes):
             members = instancer.members_of(index)
             if not len(members):
-                self._context.note_lights_under(self._context.stage.usd.GetPrimAtPath(path))
+                self._context.hidden.add(str(path))
                 continue
 
-            yield from self._copies_of(prim, scope, instancer, path, members)
+            yield from self._copies_of(prim, scope, instancers, path, members)
 
-    def _copies_of(self, prim, scope, instancer, path, members):
-        """Of one of a point instancer's prototypes. It is copied for each few values of the primvars that it reads, or else those go in a table."""
+    def _copies_of(self, prim, scope, instancers, path, members):
+        """Of one of a point instancer's prototypes. It is copied for each few values of the primvars that it reads, or else those go in a table.
+        `instancers` gives the instancer for a scale of its blur."""
+        instancer = instancers(scope.blur_scale)
 
         def prototype_for(primvars, scope=scope):
             return self._point_prototype(prim.GetPath(), path, _given(scope, path, primvars))
@@ -253,9 +272,11 @@ class SceneWriter:
         for (group, primvars), prototype in zip(groups, prototypes):
             for tag, given, alike in alike_instances(self._context, prim, group):
                 own = dataclasses.replace(scope, visibility=scope.visibility.given(given, prim.GetPath()))
-                shown = prototype_for(primvars, own) if given and prototype.lights else prototype
+                shown = prototype_for(primvars, own) if given and any(piece.lights for _, piece in prototype.pieces(scope)) else prototype
                 first_number = int((group == alike[0]).argmax()) if has_table else None
-                yield Copies(prim, own, shown, instancer.transforms_of(alike), tag, _within(path, prim.GetPath()), first_number)
+                for keyed, piece in shown.pieces(own):
+                    transforms = instancers(keyed.blur_scale).transforms_of(alike)
+                    yield Copies(prim, keyed, piece, transforms, tag, _within(path, prim.GetPath()), first_number)
 
     def _point_prototype(self, instancer, path, scope):
         root = self._context.stage.find(path, needed_by=instancer)
@@ -325,6 +346,7 @@ class SceneWriter:
             blinks=False,
             is_reset=False,
             prototypes=(*scope.prototypes, (root.GetPath(), identity)),
+            bases=(*scope.bases, root.GetPath() if scope.placements else root.GetPath().GetParentPath()),
         )
         with self._primvars.logging() as log:
             items = [item for found in walk(root, inner) for item in self._items_of(*found)]
@@ -335,9 +357,13 @@ class SceneWriter:
         if key not in self._prototypes:
             require_few_lights(sum(len(item.prototype.lights) for item in items if isinstance(item, Copies)))
             instance = root.GetPath() if scope.placements else None
-            self._prototypes[key] = Space(key, instance=instance, root=root.GetPath())
+            space = self._prototypes[key] = Space(key, instance=instance, root=root.GetPath(), is_asset=True)
             for item in items:
-                self._write(item, self._prototypes[key])
+                scale = item.scope.blur_scale
+                self._write(item, space if scale == scope.blur_scale else space.blurred_by(scale))
+            space.has_numbers |= any(piece.has_numbers for piece in space.blurs.values())
+        if any(light.filters.reach_out for _, piece in self._prototypes[key].pieces(scope) for light, _ in piece.lights):
+            self._particular.add(root.GetPath())
         self._prototypes[key].primvars |= {name for name, is_for_material in log if is_for_material}
         if not self._is_particular(root.GetPath()):
             entries = self._last_read[traits] = frozenset(log)
@@ -390,26 +416,26 @@ class SceneWriter:
         """Only an instance can have a transform that moves. Its geometry is then the same in every frame, too."""
         path = item.prim.GetPath()
         own = Space(digest("carried", space.key, _within(path, space.root) if space.root else str(path)), root=path)
-        scope = dataclasses.replace(item.scope, transform=IN_PLACE[0], motion=None, visibility=Visibility())
+        stretch = stretch_in(item.scope.transform) if item.prim.IsA(UsdGeom.Curves) else IN_PLACE[0]
+        scope = dataclasses.replace(item.scope, transform=stretch, motion=None, visibility=Visibility())
         self._write(dataclasses.replace(item, scope=scope), own)
-        own.lights = [(dataclasses.replace(light, own_axes=numpy.identity(3)), keys) for light, keys in own.lights]
-        return Copies(item.prim, item.scope, own)
+        own.lights = [(dataclasses.replace(light, own_axes=stretch[:3, :3]), keys) for light, keys in own.lights]
+        return Copies(item.prim, item.scope, own, [Batch(inverse_of(stretch)[None] + 0.0)])
 
     def _fields_for(self, item: Surface | Copies, space: Space, part: tuple | None = None) -> dict:
         """Says where a record goes: into the object, the prototype or the part that it is of. It is of an item, or
         of one entry of the `parts` of that item's prototype."""
-        path, values = item.prim.GetPath(), item.scope.visibility.values
-        tail, inner = (item.tag, item.prototype) if isinstance(item, Copies) else ("", None)
-        if part:
-            tail, inner = tail + item.way_to_parts + part[0], part[1]
-            values = {**values, **inner.visibility}
+        path, (name, values) = item.prim.GetPath(), _object_of(item, space, part)
         flags = {"is_animated": True} if is_animated(self._context, item.prim, item.scope) else {}
         if space is self.world:
+            inner = isinstance(item, Copies) and (part[1] if part else item.prototype)
             drawn = inner.drawn if item.prim.IsInstance() and inner else []
-            self.objects.setdefault(f"{path}{tail}", Object(path, values, drawn))
-            return {"place": f"{path}{tail}", "into": None, **flags}
-        if values:
-            name = _within(path if tail else item.scope.visibility.source, space.root) + tail
+            known = self.objects.setdefault(name, Object(path, values, drawn))
+            if libraries := _libraries_of(item):
+                self.objects[name] = known._replace(libraries=known.libraries | libraries)
+            return {"place": name, "into": None, **flags}
+        space.libraries |= _libraries_of(item)
+        if name is not None:
             space = space.parts.setdefault(name, Space(digest(space.key, name), root=space.root, visibility=values))
         space.has_geometry = True
         if space.drawn[-1:] != [own := _within(path, space.root)]:
@@ -423,7 +449,7 @@ class SceneWriter:
         path = surface.prim.GetPath()
         # Every process that reads this prototype gives it the same number.
         name = digest(space.key, _within(path, space.root) if space.root else str(path))
-        light = dataclasses.replace(light, shape=int(name[:12], 16))
+        light = dataclasses.replace(light, shape=int(name[:12], 16), on=_object_of(surface, space)[0])
         space.lights.append((light, IN_PLACE))
         return {"light_shape": light.shape}
 
@@ -442,6 +468,8 @@ class SceneWriter:
                 self._context.unsupported(surface.prim, "motion", "a mesh light that has controls does not deform")
             if any(look.reads_object_space for look in surface.looks):
                 geometry |= {"object_space": surface.scope.transform[:, :3], "origin": origin_of(geometry["points"]).astype(float)}
+            if space.root and (len(surface.looks) > 1 or surface.looks[0].has_subsurface):
+                geometry["body"] = _within(surface.prim.GetPath(), space.root)  # Its material cannot stand for it.
             points, transform = recentered(geometry.pop("points"), surface.scope.transform)
             whole = dict(
                 points=points.astype(numpy.float32, copy=False),
@@ -473,7 +501,36 @@ class SceneWriter:
                 require_room_for_lights(self._context, (len(space.lights) + len(transforms)) * (1 + transforms.shape[1] // 16))
                 if light.links and prototype.instance:
                     light = light.for_instance(prototype.instance, copies.prim.GetPath())
-                space.lights += [(light, placed) for placed in compose(*in_step(transform, transforms))]
+                if light.shape is not None:
+                    part = (light.on, prototype.parts[light.on]) if light.on in prototype.parts else None
+                    light = dataclasses.replace(light, on=_object_of(copies, space, part)[0])
+                each = itertools.repeat(light)
+                if light.shape is not None:
+                    each = (dataclasses.replace(one, levels=(*one.levels, keys)) for one, keys in zip(each, transforms))
+                if light.filters.blockers and prototype.is_asset:
+                    places = compose(batch.now, copies.scope.transform)
+                    each = (dataclasses.replace(one, filters=one.filters.placed(place)) for one, place in zip(each, places))
+                space.lights += zip(each, compose(*in_step(transform, transforms)))
+
+
+def _object_of(item: Surface | Copies, space: Space, part: tuple | None = None) -> tuple[str | None, dict]:
+    """Its name and its visibility. In a prototype, only what is a part has a name."""
+    path, values = item.prim.GetPath(), item.scope.visibility.values
+    tail = item.tag if isinstance(item, Copies) else ""
+    if part:
+        tail, values = tail + item.way_to_parts + part[0], {**values, **part[1].visibility}
+    if space.key is None:
+        return f"{path}{tail}", values
+    return _within(path if tail else item.scope.visibility.source, space.root) + tail if values else None, values
+
+
+def _libraries_of(item: Surface | Copies) -> frozenset[str]:
+    if isinstance(item, Surface) or not item.prototype.is_asset:
+        return frozenset()
+    prototype, path = item.prototype, item.prim.GetPath()
+    if prototype.instance:
+        return frozenset(str(Sdf.Path(one).ReplacePrefix(prototype.instance, path)) for one in prototype.libraries)
+    return frozenset(prototype.libraries).union([] if prototype.root.HasPrefix(path) else [str(prototype.root)])
 
 
 def _given(scope, prototype: Sdf.Path, primvars: dict):

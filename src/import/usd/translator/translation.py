@@ -4,6 +4,7 @@ import json
 
 from pxr import Work
 
+from composition.hidden_lights import has_lights_under
 from composition.stage import Stage
 from composition.traversal import Scope, Traversal
 from context import Context
@@ -48,6 +49,7 @@ def translate(request, stream):
     stage.report_complaints("/")
     stage.check_files()
     stage.variants.check_all_were_found()
+    has_lighting = context.has_lighting or bool(writer.world.lights) or has_lights_under(stage, context.hidden)
     stream.write(
         "shot",
         shot=json.dumps(shot),
@@ -55,6 +57,6 @@ def translate(request, stream):
         light_shapes=light_shapes,
         light_paths=settings.light_paths,
         has_camera=framing.has_camera,
-        is_dark_on_purpose=context.has_lighting or bool(writer.world.lights) or "default" not in settings.purposes,
+        is_dark_on_purpose=has_lighting or "default" not in settings.purposes,
         is_animated=stage.is_animated,
     )

@@ -47,6 +47,12 @@ def _asset_of(instance):
     )
 
 
+def _absolute(file):
+    """USD drops a `..` with the name before it, which is wrong if that is a link."""
+    before, dots, after = file.rpartition("/../")
+    return os.path.abspath(f"{os.path.realpath(before + dots).rstrip('/')}/{after}" if dots else file)
+
+
 def _text_of(complaint):
     return " ".join(complaint.commentary.split())
 
@@ -81,7 +87,7 @@ class Stage:
         self.is_animated = False  # Whether any prim that has been used may differ at another time.
         self.instances_in_use = set()  # The paths of those whose own properties are targets.
         with blaming("cannot be opened"):
-            self.usd = Usd.Stage.Open(os.path.abspath(request.file), Usd.Stage.LoadNone)
+            self.usd = Usd.Stage.Open(_absolute(request.file), Usd.Stage.LoadNone)
         self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)
         self.check_files()
         self._settle([Sdf.Path.absoluteRootPath])
@@ -139,6 +145,17 @@ class Stage:
                 self.lost_layers.note_need(prefix, needed_by)
         self._found.add(search)
         return prim
+
+    def peek_at(self, path):
+        """As `find`, for a prim that is not used. So nothing is said of what its payloads lack."""
+        for prefix in path.GetPrimPath().GetPrefixes():
+            if (prim := self.usd.GetPrimAtPath(prefix)) and prim.IsActive() and not prim.IsLoaded():
+                self._finished.append(prefix)
+                with blaming(prefix):
+                    self.usd.LoadAndUnload([prefix], [], Usd.LoadWithoutDescendants)
+                    self.variants.apply_under(self.usd.GetPrimAtPath(prefix), self._stream)
+        self._diagnostics.TakeUncoalescedDiagnostics()
+        return self.usd.GetPrimAtPath(path.GetPrimPath())
 
     def note_use_of_properties(self, prim):
         if prim.IsInstance():

@@ -36,6 +36,7 @@ class Scope:
     instance_primvars: dict = dataclasses.field(default_factory=dict)
     # The prototypes that are being read, from the outermost in: (the root's path, its identity).
     prototypes: tuple = ()
+    bases: tuple = ()  # For each, the path of the prim in whose space it is: a native instance, or else its root's parent.
     # The scopes of the native instances that are being read, whose transforms a reset of the stack undoes.
     placements: tuple = ()
     is_reset: bool = False
@@ -148,7 +149,7 @@ class Traversal:
         if self._context.get(prim, "visibility") != "invisible":
             return True
         if prim.GetAttribute("visibility").ValueMightBeTimeVarying():
-            self._context.note_lights_under(prim)
+            self._context.hidden.add(str(prim.GetPath()))
         return False
 
     def _scope_of(self, prim, outer):

@@ -1,10 +1,15 @@
 """BasisCurves, as the fields of their record."""
 
+import math
+
 import numpy
 
 from geometry.curve_records import span_ends
 from geometry.points import is_complete, points_of
 from geometry.primvars import UV_FIELDS
+from shutter import Array
+
+STEPS_OF_A_STRETCH = 1 << 12
 
 
 def read_curves(context, primvars, prim, scope, looks):
@@ -54,6 +59,24 @@ def read_curves(context, primvars, prim, scope, looks):
         **dict(zip(UV_FIELDS, direct)),
         "primvars": [pair or {"rate": "constant", "values": numpy.zeros(2, numpy.float32)} for pair in tabled],
     }
+
+
+def stretch_in(transform: Array) -> Array:
+    """The part of a transform that would flatten a round curve. What follows it only turns, moves and scales evenly.
+    It is rounded, so that it stays the same as the transform turns."""
+    stretch, axes = numpy.identity(4), list[Array]()
+    for row, rest in zip(stretch, transform[:3, :3], strict=False):
+        size = math.hypot(*rest)
+        for column, axis in enumerate(axes):
+            row[column] = math.fsum(rest * axis)
+            rest = rest - axis * row[column]
+        row[len(axes)] = height = math.hypot(*rest)
+        if not size / STEPS_OF_A_STRETCH < height < math.inf:
+            return numpy.identity(4)
+        axes.append(rest / height)
+    stretch[:3] /= abs(stretch[:3]).max()
+    steps = numpy.ldexp(1 / STEPS_OF_A_STRETCH, numpy.frexp(abs(stretch).max(axis=1, keepdims=True) / math.sqrt(2))[1])
+    return numpy.round(stretch / steps) * steps + 0.0
 
 
 def _leaves_points_out(counts, basis, ends):

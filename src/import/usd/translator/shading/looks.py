@@ -33,6 +33,7 @@ class Look:
     needs_prototype: bool = False
     cuts_by_primvars: bool = False  # Its cut-out reads one that varies, besides uv.
     light: object = None  # That of the shot which lies on the prim.
+    has_subsurface: bool = False
 
     @property
     def signature(self):
@@ -99,7 +100,8 @@ class Looks:
             surface, light = self._read(material, reader), None
             if is_light:
                 surface, light = as_light(self._context, gprim, scope, surface)
-            look = dataclasses.replace(self._write(material, gprim, surface, *traits[2:]), light=light)
+            has_subsurface = not values.is_constant(surface.get("subsurface_weight", values.ZERO), 0)
+            look = dataclasses.replace(self._write(material, gprim, surface, *traits[2:]), light=light, has_subsurface=has_subsurface)
         # Which primvars are read may depend on their values, so the list may grow.
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
         if key := key_for(names):

@@ -33,6 +33,7 @@ class Report:
     is_animated: bool
     has_lighting: bool
     uses_shutter: bool
+    hidden: set[str]
 
 
 class Assistant:
@@ -50,6 +51,7 @@ class Assistant:
         self._turns = [Turn()]
         self._troubles_handed_back = context.stream.troubles = 0
         context.stage.names.claims.clear()
+        context.hidden.clear()
         for stop in stretch:
             if not (found := descent.to(stop.path)):
                 continue
@@ -61,7 +63,7 @@ class Assistant:
         context.stage.report_complaints(stretch[-1].path)
         context.stage.check_files()
         turns = self._turns if context.stream.troubles == self._troubles_handed_back else None
-        return Report(turns, context.stage.names.claims, context.stage.variants.offered(), context.stage.is_animated, context.has_lighting, context.uses_shutter)
+        return Report(turns, context.stage.names.claims, context.stage.variants.offered(), context.stage.is_animated, context.has_lighting, context.uses_shutter, context.hidden)
 
     def put(self, shared: str | None, pieces: Iterable[Any]) -> None:
         self._turns[-1].records.append((shared, b"".join(pieces)))

@@ -102,6 +102,7 @@ class Crew:
         context = self._world.context
         self._stage.is_animated |= report.is_animated
         context.has_lighting |= report.has_lighting
+        context.hidden |= report.hidden
         context.uses_shutter |= report.uses_shutter
         for own, offered in zip(self._stage.variants.offered(), report.variants, strict=True):
             own |= offered

@@ -26,6 +26,9 @@ HARD_EDGE = 1e-4
 class Blocker:
     keys: dict[str, Any]  # Those of the shot that do not depend on where it is.
     transform: Array
+    # How many of the prototypes around its light, from the innermost out, it is not in. It goes with the copies of
+    # all the others. With None it is in none, and stands in the world.
+    outside: int | None = None
 
 
 @dataclasses.dataclass

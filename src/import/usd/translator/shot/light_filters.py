@@ -8,7 +8,7 @@ import numpy
 from pxr import Gf, Usd, UsdGeom, UsdLux
 
 from composition.prim_types import type_of
-from composition.traversal import compose, inverse_of, normalized
+from composition.traversal import Scope, compose, normalized
 from context import Context
 from shot.filter_nodes import READERS, Blocker, Doors, NodeInputs
 from shot.light_inputs import Array, LightInputs
@@ -24,7 +24,21 @@ class Filters:
     factor: Array | float = 1
     doors: dict[str, list[float]] = dataclasses.field(default_factory=dict)  # As the shot has them.
     blockers: list[Blocker] = dataclasses.field(default_factory=list)
-    are_carried: bool = False  # The blockers are in the light's own space, and not in the world.
+
+    @property
+    def reach_out(self) -> bool:
+        """Whether a blocker belongs to a prototype around the light's own."""
+        return any(blocker.outside for blocker in self.blockers)
+
+    def placed(self, transform: Array) -> "Filters":
+        """In the copy of the light's prototype that has this transform at the frame's own time."""
+
+        def place(blocker: Blocker) -> Blocker:
+            if blocker.outside == 0:
+                return dataclasses.replace(blocker, transform=compose(blocker.transform, transform))
+            return dataclasses.replace(blocker, outside=blocker.outside and blocker.outside - 1)
+
+        return dataclasses.replace(self, blockers=list(map(place, self.blockers)))
 
     def keys_for(self, placed: dict[str, Any], course: Array) -> dict[str, Any]:
         """Those to add to the shot's light, which has been placed by the first of those transforms."""
@@ -34,8 +48,7 @@ class Filters:
         if self.doors and placed["type"] not in ("spot", "rectangle"):
             keys["ies_up"] = placed.get("ies_up", course[0][1, :3].tolist())
         for blocker in self.blockers:
-            where = compose(blocker.transform, course[len(course) // 2]) if self.are_carried else blocker.transform
-            if _volume_of(where) != 0:
+            if _volume_of(where := blocker.transform) != 0:
                 placing = {"center": where[3, :3], "matrix": where[:3, :3].T}
                 keys.setdefault("blockers", []).append(require_finite(blocker.keys | placing))
         return keys
@@ -44,13 +57,13 @@ class Filters:
 NO_FILTERS = Filters()
 
 
-def read_filters(get: LightInputs, kind: str) -> Filters:
+def read_filters(get: LightInputs, scope: Scope, kind: str) -> Filters:
     """Of a light that shines. It refuses whatever it cannot give."""
     context, light = get.context, get.prim
     filters = Filters()
     own = Doors([get(f"barndoor{side}", 0) for side in SIDES], [get(f"barndoor{side}edge", 0) for side in SIDES])
     doors = [own]
-    for name, node in _filters_of(get):
+    for name, node in _filters_of(get, scope):
         if name not in READERS:
             context.unsupported(light, "light-filters", f"a light's {name} is ignored")
             continue
@@ -61,7 +74,7 @@ def read_filters(get: LightInputs, kind: str) -> Filters:
             doors.append(effect)
         elif isinstance(effect, Blocker):
             if not name.startswith("arnold:"):
-                effect.transform = compose(effect.transform, _world_transform(context, node))
+                effect = _placed_by(context, scope, node, effect)
             filters.blockers.append(effect)
         else:
             filters.factor = filters.factor * effect
@@ -69,12 +82,10 @@ def read_filters(get: LightInputs, kind: str) -> Filters:
     if len(filters.blockers) > MOST_BLOCKERS:
         context.unsupported(light, "light-filters", f"a light's blockers after the first {MOST_BLOCKERS} are ignored")
         del filters.blockers[MOST_BLOCKERS:]
-    if filters.blockers and _is_instanced(light):
-        _carry_blockers(get, kind, filters)
     return filters if filters.doors or filters.blockers or numpy.any(filters.factor != 1) else NO_FILTERS
 
 
-def _filters_of(get: LightInputs) -> list[tuple[str, Usd.Prim]]:
+def _filters_of(get: LightInputs, scope: Scope) -> list[tuple[str, Usd.Prim]]:
     """Each with the name of its shader. One that is inactive or hidden does nothing."""
     context = get.context
     found = [(context.get(node, "info:id", "filter"), node) for use, node in arnolds_shaders(get) if use.startswith("filters")]
@@ -82,45 +93,43 @@ def _filters_of(get: LightInputs) -> list[tuple[str, Usd.Prim]]:
     for target in dict.fromkeys(target for one in relationships if one for target in one.GetForwardedTargets()):
         if not (node := context.stage.find(target, get.prim.GetPath())):
             context.unsupported(get.prim, "light-filters", "a light's filter that does not exist is ignored")
-        elif node.IsActive() and all(context.get(one, "visibility") != "invisible" for one in _lineage(node)):
+        elif node.IsActive() and all(context.get(one, "visibility") != "invisible" for one in _lineage(node, scope, _depth_of(node, scope))):
             ids = (context.get(node, f"{renderer}lightFilter:shaderId") for renderer in ("ri:", "", "kma:", "arnold:"))
             found.append((next(filter(None, ids), type_of(node) or "filter"), node))
     return found
 
 
-def _lineage(prim: Usd.Prim) -> list[Usd.Prim]:
-    return [] if prim.IsPseudoRoot() else [prim, *_lineage(prim.GetParent())]
+def _depth_of(prim: Usd.Prim, scope: Scope) -> int:
+    """Of the innermost prototype that is being read and has the prim. The world's is zero."""
+    path = prim.GetPath()
+    around = zip(scope.prototypes, scope.bases, strict=True)
+    return max((depth for depth, ((root, _), base) in enumerate(around, 1) if path.HasPrefix(root) and path != base), default=0)
 
 
-def _is_instanced(light: Usd.Prim) -> bool:
-    return any(one.IsInstanceProxy() or one.IsInPrototype() or one.IsA(UsdGeom.PointInstancer) for one in _lineage(light))
+def _lineage(prim: Usd.Prim, scope: Scope, depth: int) -> list[Usd.Prim]:
+    """The prim and those above it, within the prototype at that depth."""
+    if prim.IsPseudoRoot() or (depth and prim.GetPath() == scope.bases[depth - 1]):
+        return []
+    return [prim, *_lineage(prim.GetParent(), scope, depth)]
 
 
 def _volume_of(transform: Array) -> float:
     return float(Gf.Matrix4d(numpy.ascontiguousarray(transform)).GetDeterminant3())
 
 
-def _world_transform(context: Context, prim: Usd.Prim) -> Array:
+def _placed_by(context: Context, scope: Scope, prim: Usd.Prim, blocker: Blocker) -> Blocker:
     """USD itself would skip the prim's own transform, since it does not know RenderMan's types."""
-    transform = numpy.identity(4)
-    for one in _lineage(prim):
+    depth, transform = _depth_of(prim, scope), numpy.identity(4)
+    for one in _lineage(prim, scope, depth):
         xformable = UsdGeom.Xformable(one)
         if xformable or one == prim:
             context.stage.is_animated |= xformable.TransformMightBeTimeVarying()
             transform = compose(transform, normalized(xformable.GetLocalTransformation(context.time)))
             if xformable.GetResetXformStack():
+                while depth and scope.bases[depth - 1] == scope.prototypes[depth - 1][0]:
+                    depth -= 1  # It leaves native instances behind, and not a point instancer's.
                 break
-    return transform
-
-
-def _carry_blockers(get: LightInputs, kind: str, filters: Filters) -> None:
-    to_world = _world_transform(get.context, get.prim)
-    if kind == "Mesh" or _volume_of(to_world) == 0:
-        get.context.unsupported(get.prim, "light-filters", "the blockers of a mesh light or a flattened light in an instance are ignored")
-        filters.blockers = []
-    for blocker in filters.blockers:
-        blocker.transform = compose(blocker.transform, inverse_of(to_world))
-    filters.are_carried = True
+    return Blocker(blocker.keys, compose(blocker.transform, transform), len(scope.prototypes) - depth if depth else None)
 
 
 def _add_doors(get: LightInputs, kind: str, doors: list[Doors], filters: Filters) -> None:

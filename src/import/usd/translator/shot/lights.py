@@ -11,6 +11,7 @@ from pxr import UsdGeom
 from composition.assets import locate_image
 from composition.blender import blender_export_of, meters_per_unit_as_placed
 from composition.prim_types import type_of
+from composition.traversal import Scope
 from shading.images import light_image
 from shot.light_filters import NO_FILTERS, Filters, read_filters
 from shot.light_inputs import LightInputs
@@ -61,6 +62,9 @@ class Light:
     # Of a mesh light: the number of its triangles' shape, and its axes in the space that those are in.
     shape: int | None = None
     own_axes: numpy.ndarray | None = None
+    # The object that it lies on. In a prototype that is the name of a part, or None for the rest.
+    on: str | None = None
+    levels: tuple = ()  # The keys of each instance that places that, from the innermost out.
     filters: Filters = dataclasses.field(default_factory=lambda: NO_FILTERS)
 
     @property
@@ -74,7 +78,7 @@ class Light:
         return dataclasses.replace(self, links=links)
 
 
-def read_light(context, prim, visibility):
+def read_light(context, prim, scope):
     """It is None if the light gives no light in Ferry."""
     kind = type_of(prim).removesuffix("_1")
     if kind not in PLACERS:
@@ -82,8 +86,8 @@ def read_light(context, prim, visibility):
             refusal = "renderer-nodes" if kind == "PluginLight" else "lights"
             context.cannot_read(prim, f"a light of the type {kind or 'LightAPI'} cannot be rendered", refusal)
         return None
-    get = LightInputs(context, prim, visibility)
-    light = read_any_light(get, kind, is_seen_by_default=kind == "DomeLight")
+    get = LightInputs(context, prim, scope.visibility)
+    light = read_any_light(get, scope, kind, is_seen_by_default=kind == "DomeLight")
     light.sizes = {name: get(name) for name in ("radius", "width", "height", "length", "angle")}
     if light.luminance.any():
         _read_what_its_type_has(get, light)
@@ -102,7 +106,7 @@ def read_light(context, prim, visibility):
     return light
 
 
-def read_any_light(get: LightInputs, kind: str, is_seen_by_default: bool) -> Light:
+def read_any_light(get: LightInputs, scope: Scope, kind: str, is_seen_by_default: bool) -> Light:
     """What lights of all types have."""
     context, prim = get.context, get.prim
     has_links = any(name.startswith("collection:") for name in get.authored)
@@ -121,7 +125,7 @@ def read_any_light(get: LightInputs, kind: str, is_seen_by_default: bool) -> Lig
     if light.luminance.any():
         refuse_what_is_lacking(get, visibility.casts_shadows)
         _read_beam(get, light)
-        light.filters = read_filters(get, kind)
+        light.filters = read_filters(get, scope, kind)
         light.luminance = light.luminance * light.filters.factor
     return light
 
@@ -215,7 +219,9 @@ def place_lights(context, lights, objects):
                     keys[key] = patterns
             if light.shape is not None:
                 use = {"shape": light.shape, "transform": transform[:, :3].ravel(), "normalize": bool(light.normalize)}
-                shapes.append(require_finite(use) | {"light": len(placed)})
+                levels = [level[..., :3].reshape(-1, 12).tolist() for level in light.levels if "motion" in keys]
+                shapes.append(require_finite(use) | {"light": len(placed), "levels": levels})
+                keys["object"] = light.on
         placed.append(keys)
     files = {file["name"]: file for light, _ in lights for file in (light.file, light.profile) if file}
     return placed, list(files.values()), shapes

@@ -21,6 +21,7 @@ class Object(NamedTuple):
     path: Sdf.Path  # Of the prim that draws it.
     visibility: dict  # Its values of other renderers' primvars.
     drawn: list  # If that prim is a native instance, what follows its path in those of the prims that it draws.
+    libraries: frozenset = frozenset()  # The paths of its prototypes that lie outside their point instancers.
 
 
 def _swapped(path, one, other):
@@ -81,6 +82,11 @@ class Link:
         return self._query.IsPathIncluded(path)
 
 
+def _names_between(by_path: list[tuple[str, str]], first: str, end: str) -> list[str]:
+    start, stop = (bisect.bisect_left(by_path, (text,)) for text in (first, end))
+    return [name for _, name in by_path[start:stop]]
+
+
 class ObjectLists:
     """The lists of one kind, among `objects`, which are by name. They have whole names, because a shot may not have
     a pattern that could match more objects than a scene lists."""
@@ -90,6 +96,7 @@ class ObjectLists:
         self._objects = objects
         self._places = {name: place for place, name in enumerate(objects)}
         self._by_path = sorted((f"{one.path}/", name) for name, one in objects.items())
+        self._by_library = sorted((f"{path}/", name) for name, one in objects.items() for path in one.libraries)
         self._by_key = {}
         self._distinct = set()
 
@@ -102,11 +109,11 @@ class ObjectLists:
     def _list(self, link):
         usual = link.starts_from_all
         inner_rules = collections.defaultdict(list)
-        for path in filter(Sdf.Path.IsPrimPath, link.rules):
-            for above in path.GetPrefixes()[:-1]:
+        for path in filter(Sdf.Path.IsPrimPath, link.subjects or () if link.is_expression else link.rules):
+            for above in path.GetPrefixes():
                 inner_rules[above].append(path)
         candidates = ((name, self._objects[name]) for name in self._candidates(link))
-        unusual = [name for name, one in candidates if self._includes(link, one, inner_rules.get(one.path, [])) != usual]
+        unusual = [name for name, one in candidates if self._includes(link, one, inner_rules) != usual]
         member_count = len(self._objects) - len(unusual) if usual else len(unusual)
         if member_count == len(self._objects) and link.has_fog:
             return None
@@ -129,24 +136,29 @@ class ObjectLists:
         for path in link.subjects:
             # In these ranges, "0" is the character after the slash.
             for first, end in [(f"{path}/", f"{path}0"), *((f"{above}/", f"{above}/\0") for above in path.GetPrefixes())]:
-                start, stop = (bisect.bisect_left(self._by_path, (text,)) for text in (first, end))
-                found.update(name for _, name in self._by_path[start:stop])
+                found.update(_names_between(self._by_path, first, end), _names_between(self._by_library, first, end))
         return sorted(found, key=self._places.get)
 
-    def _includes(self, link: Link, one: Object, inner_rules: list[Sdf.Path]) -> bool:
+    def _includes(self, link: Link, one: Object, rules_at_or_under: dict[Sdf.Path, list[Sdf.Path]]) -> bool:
         """An instance goes by the prims that it draws, unless the link's rules say nothing of those."""
         stage = self._context.stage
         whole = link.includes(stage, one.path)
         prims = [Sdf.Path(f"{one.path}{tail}") for tail in one.drawn] or [one.path]
         verdicts = {link.includes(stage, path) for path in prims} if one.drawn else {whole}
-        if verdicts == {link.starts_from_all} and not inner_rules and not link.is_expression:
+        inner_rules = [path for path in rules_at_or_under.get(one.path, ()) if path != one.path]
+        in_libraries = [path for root in self._libraries_for(link, one) for path in rules_at_or_under.get(root, ())]
+        if verdicts == {link.starts_from_all} and not (inner_rules or in_libraries or link.is_expression):
             return whole
-        for path in inner_rules:
-            if any(path != prim and path.HasPrefix(prim) for prim in prims):
-                verdicts.add(link.rules[path] != "exclude")
+        for path in in_libraries + [path for path in inner_rules if any(path != prim and path.HasPrefix(prim) for prim in prims)]:
+            verdicts.add(link.includes(stage, path) if link.is_expression else link.rules[path] != "exclude")
         if len(verdicts) > 1:
             self._refuse(link, f"its {link.name} has only a part of an instance or a mesh, and is given the whole")
         return any(verdicts)
+
+    def _libraries_for(self, link: Link, one: Object) -> list[Sdf.Path]:
+        """If a prototype is also drawn where it lies, a light outside it that names it means that one."""
+        roots = map(Sdf.Path, sorted(one.libraries))
+        return [root for root in roots if link.light.HasPrefix(root) or not _names_between(self._by_path, f"{root}/", f"{root}0")]
 
     def _refuse(self, link: Link, text: str) -> None:
         self._context.stream.unsupported(link.light, "visibility", text)

@@ -33,7 +33,7 @@ def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) 
     context.has_lighting = True
     get = LightInputs(context, gprim, scope.visibility)
     mode = context.get(gprim, "light:materialSyncMode")
-    light = read_any_light(get, "Mesh", is_seen_by_default=mode != "independent")
+    light = read_any_light(get, scope, "Mesh", is_seen_by_default=mode != "independent")
     if mode == "noMaterialResponse":
         shape: Surface = {name: surface[name] for name in ("alpha", "displacement") if name in surface}
         surface = {"base_color": values.ZERO, "specular_weight": values.ZERO, **shape}
@@ -54,13 +54,20 @@ def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) 
             varies = (is_tinted and values.is_node(own)) or values.is_node(surface.get("alpha"))
         if not varies:
             luminance = tinted_light(values.lanes(light.luminance), own)[:3] if is_tinted else light.luminance
-            keys = light.keys | {"two_sided": bool(context.get(gprim, "doubleSided"))}
+            keys = light.keys | _keys_from(context, gprim, {} if mode == "independent" else surface)
             return unlit, dataclasses.replace(light, luminance=luminance, keys=keys, own_axes=scope.transform[:3, :3])
         context.unsupported(gprim, "lights", IGNORED)
     glow = values.lanes(light.luminance / (area or 1))
     if "temperature" in light.keys:
         glow = tinted_light(glow, values.lanes(UsdLux.BlackbodyTemperatureAsRgb(get("colorTemperature"))))
     return surface | {"emission": _tinted(context, glow, own) if is_tinted else glow}, None
+
+
+def _keys_from(context: Context, gprim: Usd.Prim, surface: Surface) -> dict[str, Any]:
+    """What a glow would have from its surface."""
+    glows_behind = not values.is_constant(surface.get("emits_both_sides", values.ZERO), 0)
+    opacity = float(numpy.clip(surface.get("alpha", values.ONE)[0], 0, 1))
+    return {"two_sided": bool(context.get(gprim, "doubleSided") or glows_behind), "opacity": opacity}
 
 
 def _tinted(context: Context, glow: Array, own: Any) -> Any:
