@@ -16,4 +16,4 @@ One that is over 262,144 units wide, such as that tile with a mesh at its zero, 
 
 **Cost.** Each nested list is read once more.
 
-**What is left.** A nest that is both so wide and so large is still turned in floats, which moves its ends by about a ten-millionth of its width, and by much more if it spins within the shutter.
+**What is left.** A nest that is both so wide and so large was [fixed later](wide-nest-is-misplaced.md).
