@@ -4,6 +4,7 @@ import itertools
 import random
 
 import numpy
+
 from usd_stages import CAMERA, UsdTest, at, bound, material, prim, square
 
 CENTRE = (4, 2, 0)
