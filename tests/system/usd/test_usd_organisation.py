@@ -5,7 +5,7 @@ import random
 
 import numpy
 
-from usd_stages import CAMERA, UsdTest, at, bound, material, prim, square
+from usd_stages import BINDS, CAMERA, UsdTest, at, bound, material, prim, square
 
 CENTRE = (4, 2, 0)
 FACES = [0, 1, 3, 2, 4, 6, 7, 5, 0, 4, 5, 1, 2, 3, 7, 6, 0, 2, 6, 4, 1, 5, 7, 3]
@@ -46,6 +46,11 @@ def box(name, low, high, *body, **options):
 
 def card(name, half, z, *body, **options):
     return mesh(name, [(-half, -half, z), (half, -half, z), (half, half, z), (-half, half, z)], [0, 1, 2, 3], *body, **options)
+
+
+def grey_faces(indices):
+    family = 'uniform token elementType = "face"\nuniform token familyName = "materialBind"'
+    return prim("GeomSubset", "back", family, f"int[] indices = {indices}", bound("/grey"), metadata=BINDS)
 
 
 def copy_of(path, *body, name="one", instanceable=False):
@@ -124,9 +129,7 @@ class Assets(OrganisationTest):
         return card("lining", 1.4, 0, bound(look), posed(translate=(0, 0, -self.draw.uniform(0.03, 0.15)), rotateX=180), *body)
 
     def test_only_its_own_mesh_bounds_a_walk(self):
-        faces = 'uniform token elementType = "face"\nuniform token familyName = "materialBind"\nint[] indices = [4]'
-        back = prim("GeomSubset", "back", faces, bound("/grey"), metadata='prepend apiSchemas = ["MaterialBindingAPI"]')
-        thin = box("ear", (2.2, -1.5, -0.1), (3.8, 1.5, 0), bound("/skin"), back)
+        thin = box("ear", (2.2, -1.5, -0.1), (3.8, 1.5, 0), bound("/skin"), grey_faces([4]))
         sun = prim("DistantLight", "sun", "float inputs:intensity = 2\nbool inputs:normalize = 1")
         self.assert_alike_every_way([self.body("/skin"), self.lining("/grey"), thin], at(*CENTRE), self.skin(), sun)
 
@@ -281,3 +284,30 @@ class WideNests(OrganisationTest):
             with self.subTest(turn=turn):
                 self.assert_alike(far, near)
         self.assertLess(self.info(self.grove(4e6, 0))["instances"], 4000)
+
+    def test_each_member_keeps_its_primvars(self):
+        colors = [tuple(self.draw.random() for _ in range(3)) for _ in range(64)]
+        is_away = [self.draw.random() < 0.4 for _ in colors]
+
+        def albedo(away):
+            positions = [(i % 8 + away * is_away[i], i // 8 / 2, 0) for i in range(64)]
+            rows = f"int[] protoIndices = {[0] * 64}\npoint3f[] positions = {positions}\nrel prototypes = <leaf>"
+            own = f'color3f[] primvars:displayColor = {colors} (interpolation = "vertex")'
+            tile = prim("Xform", "tile", prim("PointInstancer", "leaves", rows, own, square("leaf", size=0.5)), specifier="class")
+            return self.albedo(self.stage(tile, *(copy_of("/tile", at(0, 5 * i), name=f"copy{i}", instanceable=True) for i in range(64))))
+
+        numpy.testing.assert_allclose(albedo(4e6), albedo(100), atol=0.01)
+
+
+class Bits(OrganisationTest):
+    def test_walks_and_mesh_lights_in_a_nest_do_not_depend_on_the_cuts(self):
+        grape = box("grape", (0, 0, 0), (0.4, 0.4, 0.4), bound("/skin"), grey_faces([0, 2, 4])).replace('"none"', '"catmullClark"')
+        positions = [tuple(self.draw.random() for _ in range(3)) for _ in range(40)]
+        bunch = prim("PointInstancer", "bunch", f"int[] protoIndices = {[0] * 40}\npoint3f[] positions = {positions}\nrel prototypes = <grape>", grape)
+        lamp = box("lamp", (0, 0, 2), (0.3, 0.3, 2.3), bound("/faint"), GROUP, schemas=["MeshLightAPI"])
+        poses = (posed(translate=(i % 8, i // 8, 0), rotateZ={1: i, 2: 3 * i * (i % 2)}, rotateX={1: 0, 2: i}) for i in range(32))
+        copies = [copy_of("/asset", pose, name=f"copy{i}", instanceable=True) for i, pose in enumerate(poses)]
+        looks = surface("skin", "float subsurface = 1", "float subsurface_scale = 0.1"), surface("faint", "color3f opacity = (0.5, 0.5, 0.5)")
+        stage = self.animated(SKY, *looks, prim("Xform", "asset", bunch, lamp, specifier="class"), *copies, shutter=(0, 1))
+        self.ferry("bake", stage, "-o", "baked", "--region-size", "4KB")
+        numpy.testing.assert_array_equal(self.picture("baked", spp=8), self.picture(stage, spp=8))
