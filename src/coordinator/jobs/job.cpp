@@ -76,19 +76,23 @@ void Job::offer_shot(ByteView text) {
 
 void Job::open() {
   if (is_open()) return;
+  std::vector<uint32_t> counts;
+  const auto take = [&](Shot shot) {
+    counts = decode_counts(counts_, film_tiles(shot.window()).count(), record_.least_samples());
+    shot_ = std::make_unique<Shot>(std::move(shot));
+  };
   try {
-    shot_ = std::make_unique<Shot>(recorded_shot(record_));
+    take(recorded_shot(record_));
   } catch (const BadInput& error) {
-    shot_ = std::make_unique<Shot>(stand_in_shot(record_));
+    take(stand_in_shot(record_));  // The board has decoded the counts of so many tiles.
     unreadable_ = fmt::format(
         "this version of Ferry cannot read it ({:.300}); go back to the version that took it, or "
         "submit it again",
         error.what());
   }
   view_ = record_.scene() + view_of(*shot_);
-  film_ = std::make_unique<FilmLedger>(
-      membership_, film_tiles(shot_->window()), shot_->samples,
-      decode_counts(counts_, film_tiles(shot_->window()).count(), record_.least_samples()));
+  film_ = std::make_unique<FilmLedger>(membership_, film_tiles(shot_->window()), shot_->samples,
+                                       std::move(counts));
   reports_.replay(std::bind_front(&FilmLedger::hear, film_.get()));
   is_evicted_ = false;
   if (is_for_the_store()) {
@@ -98,16 +102,16 @@ void Job::open() {
       audited_at_ = 0;
       if (!tracing_) next_mending_ = {};
     };
-    image_ = std::make_unique<StoredImage>(context_, id_, film_->recorded().size(),
-                                           record_.is_stored(), note_change);
+    image_ = std::make_unique<StoredImage>(context_, id_, film_->recorded().size(), is_stored(),
+                                           note_change);
     film_->set_stored_image(image_.get());
   }
   membership_revision_ = 0;
 }
 
 bool Job::can_close() const {
-  return has_ended() && !tracing_ && !intended_counts_ &&
-         intended_.is_stored() == record_.is_stored() && !(needs_tracing() && obstacle().empty());
+  return has_ended() && !tracing_ && !intended_counts_ && !awaits_its_listing() &&
+         intended_.is_stored() == record_.is_stored();
 }
 
 void Job::close() {
@@ -123,26 +127,37 @@ void Job::close() {
 }
 
 bool Job::is_due_for_audit() const {
-  return has_ended() && audited_at_ != membership_.copies_revision() &&
-         membership_.all_have_reported_on(record_.number());
+  return has_ended() && may_copy_tiles() &&
+         (audited_at_ != membership_.copies_revision() ||
+          (!audited_all_reports_ && has_all_reports()));
 }
 
 void Job::audit() {
   findings_ =
       reports_.audit(decode_counts(counts_, record_.tiles(), record_.least_samples()), membership_);
-  if (is_stored()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
+  if (is_stored()) findings_.has_lost_tiles = false;
+  if (is_safe_in_the_store()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
   audited_at_ = membership_.copies_revision();
+  audited_all_reports_ = has_all_reports();
+  if (!findings_.needs_repair && (audited_all_reports_ || !findings_.has_lost_tiles))
+    sound_at_ = audited_at_;
 }
 
-bool Job::needs_attention() const {
-  return findings_.needs_repair || findings_.has_spare_copies ||
-         (has_ended() && is_for_the_store() && !is_stored()) ||
-         (findings_.has_lost_tiles && record_.ending() == pb::JobRecord::DONE);
+std::optional<Job::Errand> Job::errand() const {
+  if (!has_ended()) return {};
+  if (findings_.has_leaving_tiles && may_copy_tiles()) return Errand::kHandover;
+  if (findings_.needs_repair && may_repair()) return Errand::kRepair;
+  if (findings_.has_lost_tiles && audited_all_reports_ && record_.ending() == pb::JobRecord::DONE)
+    return Errand::kRetrace;
+  if (findings_.has_spare_copies || (is_for_the_store() && !is_stored())) return Errand::kUpkeep;
+  return {};
 }
 
 bool Job::has_lost_tiles() const {
+  if (store_may_have_more()) return false;
   if (is_open()) return !film_->lost_tiles().empty();
-  return findings_.has_lost_tiles && audited_at_ == membership_.copies_revision();
+  return findings_.has_lost_tiles && audited_all_reports_ &&
+         audited_at_ == membership_.copies_revision();
 }
 
 // A failing disk reports no state that it cannot read, but may have any that the others lack. So
@@ -155,7 +170,7 @@ bool Job::may_have_more(WorkerNumber worker) const {
 
 size_t Job::count_relying_on(WorkerNumber worker) const {
   if (is_open()) return film_->count_relying_on(worker, may_have_more(worker));
-  if (is_stored()) return 0;
+  if (is_safe_in_the_store()) return 0;
   const bool is_short = membership_.copies_to_leave(worker) < membership_.wanted_copies()
                             ? findings_.has_leaving_tiles
                             : findings_.needs_repair;
@@ -182,7 +197,7 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (!is_open()) return;
   if (!has_ended()) film_->adopt_keepers(worker, report);
   for (const std::string& pack : report.packs()) {
-    if (image_) image_->add(pack);
+    if (image_ && report.store() == context_.farm.store()) image_->add(pack);
   }
   stalls_.hear(worker, report);
   stuck_.erase(worker);
@@ -198,7 +213,9 @@ void Job::note_election() {
 
 bool Job::review(const Job* refined) {
   // Until the workers have said what they have, the tiles of a finished image would seem lost.
-  if (has_ended() && !tracing_ && !membership_.all_have_reported_on(record_.number())) return false;
+  const bool lacks_reports = has_ended() && !tracing_ && !has_all_reports();
+  if (lacks_reports && !may_copy_tiles()) return false;
+  if (awaits_its_listing()) return false;
   const Instant now = context_.runtime.now();
   incidents_.review(tracing_ && !is_ending(), intended_);
   if (!tracing_ || film_->is_started()) std::string().swap(shot_text_);
@@ -219,9 +236,9 @@ bool Job::review(const Job* refined) {
     refined_ = refined != nullptr ? refined->id_ : 0;
     if (has_ended() && !tracing_) film_->settle_keepers(stand_ins_);
     film_->publish(refined != nullptr ? refined->film_.get() : nullptr, revision, tracing_);
-    lacks_final_states_ = film_->paths_left() > 0;
+    if (!lacks_reports) lacks_final_states_ = film_->paths_left() > 0;
     if (last_published_ == Instant{} && tracing_) revision_ = revision;
-    unpublished_ = false;
+    unpublished_ = lacks_reports;
     last_published_ = now;
   }
   const bool records = unrecorded_ && !intended_counts_ && may_record();
@@ -299,7 +316,7 @@ void Job::record_counts() {
   if (!previewed && !done && !is_time_to_record()) return;
 
   if (previewed) intended_.set_previewed_at(context_.runtime.unix_seconds());
-  intended_.set_is_stored(done && is_stored());
+  context_.farm.set_vouched_for(intended_, done && is_stored());
   if (done && !is_ending() && (!image_ || is_stored())) intend_ending(pb::JobRecord::DONE);
   intended_.set_counted_at(context_.runtime.unix_seconds());
   intended_.set_least_samples(least);
