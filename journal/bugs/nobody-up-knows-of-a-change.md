@@ -20,6 +20,7 @@ its jobs with one. So it goes on in the first.
 The histories differ only if A and B must have a worker in common. Every change would then wait for the disks of a majority of the workers, and no
 leader could begin without a majority. A farm would stop whenever half of its workers were off, with a sound etcd, to guard against a mistake that may never be made.
 To take each `--vouch` as a sign of loss would not do either, since a restore, or an old disk in a studio's own etcd, gives no sign.
+A store could tell the two apart only if every change and every new leader waited for it, and a farm must go on while its store is down.
 
 Where any worker that is up has heard of the change, [the farm now waits](old-records-while-keepers-are-down.md). An operator who has restored etcd avoids the rest by starting the workers first.
 

@@ -8,7 +8,7 @@ namespace ferry {
 bool StoreCatalog::has(const BlobId& id) const {
   const auto entry = entries_.find(id);
   return entry != entries_.end() && !entry->second.is_an_image() && !entry->second.is_doubted &&
-         !is_unlisted(entry->second);
+         !disowned.contains(entry->second.generation) && !is_unlisted(entry->second);
 }
 
 std::optional<StoredBlob> StoreCatalog::find(const BlobId& id) const {

@@ -216,6 +216,7 @@ class HeldScene {
   Instant fullness_at_;
   StoreCheck store_check_;
   RollCall roll_call_{context_};
+  ClaimCheck claim_check_;
   bool spares_textures_ = false;
   bool pages_on_demand_ = false;  // This and the next are as in the workers' plans.
   std::vector<BlobId> whole_textures_;

@@ -4,6 +4,7 @@
 #include "coordinator/stored/store_filler.h"
 #include "coordinator/stored/store_inspector.h"
 #include "coordinator/stored/store_lister.h"
+#include "coordinator/stored/store_probe.h"
 
 namespace ferry {
 
@@ -18,8 +19,6 @@ class StoreKeeper {
 
  private:
   void mark();
-  void probe();
-  void check_claims();
   void review_trouble();
 
   LeaderContext& context_;
@@ -28,8 +27,7 @@ class StoreKeeper {
   StoreLister lister_{context_, collector_};
   StoreFiller filler_;
   StoreInspector inspector_;
-  // Whether a farm that was restored has taken over the folder. Unset until the store has said.
-  std::optional<bool> is_superseded_;
+  StoreProbe probe_;
   Lifetime lifetime_;
 };
 
