@@ -89,6 +89,17 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [A nest that was both wide and large was misplaced](wide-nest-is-misplaced.md): `known/wide_nest_is_misplaced`
+- [A mesh light in a group went dark as it turned about two axes](tumbling-mesh-light-goes-dark.md): `render/tumbling_mesh_light_goes_dark`
+- [A moving instance's blocker ran ahead of its lamp](moving-instance-misplaces-blocker.md): `render/moving_instance_misplaces_its_blocker`
+- [A prototype in a library lost its light's links](library-prototype-loses-links.md): `render/prototype_library_loses_links`
+- [A prototype in a library lost its light's blockers](library-prototype-loses-blockers.md): `render/prototype_library_loses_blockers`
+- [Skin turned dark once its asset was instanced](instanced-skin-is-darker.md): `render/instanced_skin_is_darker`
+- [Lights that were switched off in a payload turned the default lights on](hidden-payload-gets-default-lights.md): `known/hidden_payload_gets_default_lights`
+- [A mesh light in a group ignored what was said of its object](grouped-mesh-light-ignores-its-object.md): `render/hidden_mesh_light_still_shines`
+- [A light group changed how much a mesh light gave](group-changes-mesh-light.md): `render/mesh_light_changes_with_its_group`
+- [A groom that travelled as a whole had strands of the wrong thickness](carried-groom-is-flattened.md): `known/moving_groom_changes_thickness`
+- [`motion:blurScale` was lost within a moving instance](blur-scale-lost-in-an-instance.md): `render/blur_scale_is_lost_in_an_instance`
 - [`--time` took a shot's first keys, and one `shutter` for all frames](time-ignores-keys.md): `test-clients/held_time_uses_first_shutter`
 - [A sequence lost its `shutter` with its file, and long lists took quadratic time](shot-file-is-outlined-again.md): `client/moved_shot_loses_its_shutter`, `stress/long_shot_lists_take_quadratic_time`
 - [A shot's `resolution` left the scene's crop in its old pixels](resolution-misplaces-crop.md): `test-clients/resolution_misplaces_scenes_crop`
