@@ -12,4 +12,4 @@
 
 **Test.** `usd_identity.ChangingFiles`, and `ChangedFile.AStreamWithNoStampStillSeesASave`.
 
-**Cost.** A `stat` for each loaded layer at each stretch of the walk.
+**Cost.** A `stat` for each loaded layer at each stretch of the walk. A layer that only gains a hard link or another mode during the reading is refused too, as an image is, and the command must be run again.

@@ -8,7 +8,7 @@
 
 **Cause.** A job knew its scene only by name, which is the file's stem.
 
-**Fix.** A job that comes as a file records the hash of its path and options, and two such jobs are compared by that.
+**Fix.** A job that comes as a file records the hash of its path and options, and two such jobs are compared by that. The same scene under the same name counts too, since a tester of this fix found that a link to the folder hid the last try. An edit together with another path still does.
 
 **Test.** `scene_names.Names`.
 

@@ -58,9 +58,11 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
   for (const pb::JobInfo& job : farm.jobs()) {
     const bool by_source = job.source() != 0 && request.source() != 0;
     const bool by_name = !job.submitted_as().empty() && !request.scene_name().empty();
-    const bool same_scene = by_source ? job.source() == request.source()
-                            : by_name ? job.submitted_as() == request.scene_name()
-                                      : job.scene() == request.scene();
+    const bool same_id = job.scene() == request.scene();
+    const bool same_name = by_name ? job.submitted_as() == request.scene_name() : same_id;
+    // One file may have two paths.
+    const bool same_scene =
+        by_source ? job.source() == request.source() || (same_name && same_id) : same_name;
     if (job.artist() == artist && same_scene && job.shot_name() == request.shot_name())
       latest = job.job();
   }

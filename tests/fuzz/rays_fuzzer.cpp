@@ -102,10 +102,14 @@ std::vector<Bytes> seeds() {
 }
 
 // Records are not aligned.
-void damage(std::span<uint8_t> bytes, Random& random) {
+void overwrite(std::span<uint8_t> bytes, size_t most, Random& random) {
   const uint32_t word = awkward_word(random);
-  const size_t size = min(size_t{1} << random.below(3), bytes.size());
+  const size_t size = min(min(most, sizeof word), bytes.size());
   std::memcpy(&bytes[random.below(bytes.size() - size + 1)], &word, size);
+}
+
+void damage(std::span<uint8_t> bytes, Random& random) {
+  overwrite(bytes, size_t{1} << random.below(3), random);
 }
 
 // Damages one of these, none of which may have a `bool`.
@@ -132,13 +136,14 @@ void mutate_first_ray(Bytes& input, Random& random) {
     const CarriedInstance* instance =
         carried.instance_of(hit, loaded_job(changed[0]).scene->index->map());
     CountedLights& counted = ray.counted_lights;
-    damage_one(random, ray.ray, ray.bounce, ray.panes, ray.charged_panes, ray.role, ray.lobe,
-               ray.unlinked, ray.states, ray.solids, counted.glass_count, counted.first_glass,
-               counted.more_glass, ray.behind, ray.retrace.distance, ray.retrace.label.group,
-               ray.retrace.label.blockers, ray.specular_share, ray.walks, ray.fibres,
-               ray.collisions, ray.crossings, ray.walk, ray.walk.step, hit.kind, hit.primitive_kind,
-               hit.primitive, hit.distance, hit.placement, cursor.site, cursor.clear,
-               cursor.own_instance);
+    damage_one(random, ray.key, ray.throughput, ray.pdf, ray.cone_width, ray.cone_spread,
+               ray.receiver_normal, ray.ray, ray.bounce, ray.panes, ray.charged_panes, ray.role,
+               ray.lobe, ray.unlinked, ray.states, ray.solids, counted.glass_count,
+               counted.first_glass, counted.more_glass, ray.behind, ray.retrace.distance,
+               ray.retrace.label.group, ray.retrace.label.blockers, ray.specular_share, ray.walks,
+               ray.fibres, ray.collisions, ray.crossings, ray.walk, ray.walk.step, hit.kind,
+               hit.primitive_kind, hit.primitive, hit.distance, hit.placement, cursor.site,
+               cursor.clear, cursor.own_instance);
     if (random.below(8) == 0) cursor.site = kNoSite;
     RayRecord::write(changed, ray, hit, cursor, {instance, carried.errands_of(cursor)});
   }
@@ -148,6 +153,7 @@ void mutate_first_ray(Bytes& input, Random& random) {
 
 void mutate(Bytes& input, Random& random) {
   if (input.empty()) return;
+  if (random.below(2) == 0) return overwrite(input, sizeof(uint32_t), random);
   if (random.below(3) == 0) return damage(input, random);
   try {
     mutate_first_ray(input, random);

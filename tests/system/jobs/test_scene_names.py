@@ -245,6 +245,9 @@ class Names(LibraryTest):
         self.assertEqual(self.status(first)["state"], "paused")
         self.detach(self.source("sh010/lighting.pbrt", 3), *TINY, "--supersede")
         self.assertEqual([self.status(job)["state"] for job in (first, second)], ["cancelled", "paused"])
+        (self.folder / "current").symlink_to("sh020")
+        self.detach("current/lighting.pbrt", *TINY, "--supersede")
+        self.assertEqual(self.status(second)["state"], "cancelled")
 
     def test_a_try_supersedes_only_one_from_the_same_shot_file(self):
         self.push("set", 1)
