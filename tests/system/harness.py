@@ -17,6 +17,7 @@ import os
 import pathlib
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -118,6 +119,16 @@ class FerryTest(unittest.TestCase):
             self.fail(f"`ferry {command}` exited with {process.returncode}:\n{stdout}{stderr}")
         return subprocess.CompletedProcess(process.args, process.returncode, stdout, stderr)
 
+    def ferry_within(self, seconds, *arguments, expect=(0,), **options):
+        """For what may hang: it must exit in that time, or is killed with all that it started."""
+        process = self.start(*arguments, start_new_session=True, **options)
+        try:
+            stderr = process.communicate(timeout=seconds)[1]
+        except subprocess.TimeoutExpired:
+            os.killpg(process.pid, signal.SIGKILL)
+            self.fail(f"`ferry {arguments[0]}` had not ended after {seconds} s:\n{process.communicate()[1]}")
+        self.assertIn(process.returncode, expect, stderr)
+
     def assert_fails(self, arguments, *mentions, expect=2, **options):
         """Ferry ends with one error that mentions all these, and leaves no new file behind."""
         before = self.files()
@@ -134,15 +145,18 @@ class FerryTest(unittest.TestCase):
             self.assertLess(peak, cap)
 
     @contextlib.contextmanager
-    def known_bug(self, name, needs_a_race=False):
+    def known_bug(self, name, needs_a_race=False, saying=""):
         """Marks the assertions within as expected to fail, by the open bug journal/bugs/NAME.md.
 
         The test fails if they hold, unless the bug needs a race. All that is outside must hold as usual.
+        So that no other failure passes for the bug, its text must contain `saying`.
         """
         self.assertIn("**Status:** open", (ROOT / f"journal/bugs/{name}.md").read_text())
         try:
             yield
         except AssertionError as failure:
+            if saying not in str(failure):
+                raise
             print(f"Failed as expected, by the known bug {name}: {failure}", file=sys.stderr)
         else:
             self.assertTrue(needs_a_race, f"The known bug {name} is gone: close it, and take its mark off.")

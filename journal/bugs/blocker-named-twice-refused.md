@@ -1,0 +1,13 @@
+# A blocker that a light names twice is refused
+
+**Status:** open. **Kind:** refusal of sound input. **Reproductions:** `public/blocker_named_twice_refused`.
+
+**How it showed.** Solaris names an Arnold blocker in the light's `shaders` and in `light:filters`. Ferry refuses the stage, though with `--allow` the picture is right.
+
+**Found by.** An independent reviewer of d44ac740 who tried public files and other renderers' bug reports.
+
+**Cause.** From reading the code: `_filters_of` takes the Material at the end of `light:filters` for a second, unknown filter.
+
+**Fix.** None has been tried.
+
+**Test.** `system.usd_mixed_features.SoundStages.test_a_light_may_name_its_blocker_twice`, which is marked as expected to fail.

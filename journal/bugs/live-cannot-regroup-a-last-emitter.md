@@ -1,0 +1,13 @@
+# In `ferry live`, the last emitter of a group that has a gain cannot be given another group
+
+**Status:** open. **Kind:** refusal of sound input. **Reproductions:** the steps below.
+
+**How it showed.** The page answers `no light is in the group "neon"`.
+
+**Found by.** An independent reviewer of d44ac740 who used the two web pages in Chromium.
+
+**Cause.** From reading the code: a shot may not have a setting for an empty group. `emitterControls` in `panel.js` drops the setting only while Find is empty, and "Change its glow" fills Find.
+
+**Fix.** None has been tried.
+
+**Test.** `system.live_controls.Panel.test_the_last_emitter_of_a_group_with_a_gain_may_leave_it`, which is marked as expected to fail.

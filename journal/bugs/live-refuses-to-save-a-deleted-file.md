@@ -1,0 +1,13 @@
+# `ferry live` refuses to save a shot file that was broken and then deleted
+
+**Status:** open. **Kind:** other broken promise. **Reproductions:** the steps below.
+
+**How it showed.** The page says "Save writes it again", and Save refuses.
+
+**Found by.** An independent reviewer of d44ac740 who used the two web pages in Chromium.
+
+**Cause.** From reading the code: `Session::save` refuses while `file_error_` is set, and the file's going does not clear that.
+
+**Fix.** None has been tried.
+
+**Test.** `system.live_controls.Saving.test_a_file_that_was_broken_and_then_deleted_is_written_again`, which is marked as expected to fail.

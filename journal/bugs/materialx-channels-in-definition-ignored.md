@@ -1,0 +1,13 @@
+# `channels` within a node's definition in a .mtlx file is ignored
+
+**Status:** open. **Kind:** wrong answer. **Reproductions:** `public/materialx_channels_in_definition_ignored`.
+
+**How it showed.** `channels="bgr"` in a studio's own node gives blue for red, with no warning.
+
+**Found by.** An independent reviewer of d44ac740 who tried public files and other renderers' bug reports.
+
+**Cause.** From reading the code: `GraphNode.source` is a second reader of ports, and knows less than `MaterialWriter._write_port`.
+
+**Fix.** None has been tried.
+
+**Test.** `system.usd_materialx_files.Documents.test_channels_are_picked_within_a_nodes_definition`, which is marked as expected to fail.

@@ -1,0 +1,13 @@
+# After `--supersede` with another scene, the page's Cryptomatte keeps the old scene's names
+
+**Status:** open. **Kind:** wrong answer. **Reproductions:** the steps below.
+
+**How it showed.** The page follows the new try, and goes on naming objects by the old one's list.
+
+**Found by.** An independent reviewer of d44ac740 who used the two web pages in Chromium.
+
+**Cause.** From reading the code: `job.js` makes `#objects` once, with `??=`, and keeps it when the job changes.
+
+**Fix.** None has been tried.
+
+**Test.** `system.page_truth.Values.test_objects_have_the_names_of_the_new_try`, which is marked as expected to fail.

@@ -1,0 +1,13 @@
+# Points that only value clips give are not blurred
+
+**Status:** open. **Kind:** wrong answer. **Reproductions:** `public/points_only_in_clips_are_sharp`.
+
+**How it showed.** The mesh moves from frame to frame, but its streak is 0.62 long for 1.50. Declaring `points` in a layer avoids it.
+
+**Found by.** An independent reviewer of d44ac740 who tried public files and other renderers' bug reports.
+
+**Cause.** From reading the code: `change_of_form` and `changes_form` look for motion among `GetAuthoredPropertyNames`, which lacks what only a schema declares and only clips fill.
+
+**Fix.** None has been tried.
+
+**Test.** `system.usd_changing_sizes.Geometry.test_points_that_only_clips_give_are_blurred`, which is marked as expected to fail.

@@ -1,0 +1,13 @@
+# The queue's rows slide under a resting pointer, so a click changes another job
+
+**Status:** open. **Kind:** wrong answer. **Reproductions:** the steps below.
+
+**How it showed.** Of six quick clicks on one job's "+", five raised the next job, once a job above had ended. A banner of refusal moves the list by exactly one row, with the same effect.
+
+**Found by.** An independent reviewer of d44ac740 who used the two web pages in Chromium.
+
+**Cause.** From reading the code: `queueView` holds the rows still only while a button is pressed, and moves a job that has ended below the others.
+
+**Fix.** None has been tried.
+
+**Test.** `system.page_truth.Farm.test_rows_stay_under_a_resting_pointer`, which is marked as expected to fail.

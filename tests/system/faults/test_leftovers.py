@@ -1,0 +1,70 @@
+"""What has expired or was removed leaves the farm and its store."""
+
+import re
+import time
+
+from gates import GatedTest
+from local_farm import wait_until
+
+
+class InAFolder(GatedTest):
+    def setUp(self):
+        super().setUp()
+        self.store = self.folder / "store"
+        self.start_farm(2, store=self.store)
+        self.push_triangle()
+
+    def await_none(self, pattern, **patience):
+        wait_until(lambda: not list(self.store.glob(pattern)), f"{pattern} to go", **patience)
+
+    def test_a_removed_image_leaves_no_folder(self):
+        self.finished_job()
+        self.ferry("remove", "triangle", "--images")
+        self.await_none("*/images/*/*")
+        with self.known_bug("image-folders-never-leave-the-store"):
+            self.await_none("*/images/*", seconds=3)
+
+    def test_a_removed_scene_leaves_with_no_worker_up(self):
+        for worker in self.farm.processes("worker"):
+            self.farm.kill(worker)
+        self.await_workers(0)
+        self.ferry("remove", "triangle", "--images")
+        with self.known_bug("removed-scene-stays-at-zero-workers"):
+            self.await_none("*/blobs/*/*", seconds=20)
+
+
+class Expiry(GatedTest):
+    def test_an_image_expires_though_backups_come_more_often(self):
+        self.start_farm(2, store=self.folder / "store")
+        self.give_coordinators("--keep-images", 15)
+        self.push_triangle()
+        times = [time.monotonic()]
+        job = self.finished_job()
+        end = time.monotonic() + 20
+        while times[-1] < end:
+            self.ferry("backup")
+            times.append(time.monotonic())
+            time.sleep(2)
+        kept = self.status(job)["kept_seconds"]
+        times.append(time.monotonic())
+        had_a_long_term = any(after - before >= 15 for before, after in zip(times, times[2:]))
+        with self.known_bug("regular-backups-stop-expiry", needs_a_race=had_a_long_term):
+            self.assertEqual(kept, 0)
+
+
+class OnS3(GatedTest):
+    def images(self):
+        status, listing = self.s3.request("GET", "?list-type=2")
+        self.assertEqual(status, 200)
+        return re.findall("<Key>([^<]*/images/[^<]*)</Key>", listing.decode())
+
+    def test_an_object_with_an_odd_key_goes_with_the_image_that_it_is_beside(self):
+        self.start_farm(1, store=self.start_s3())
+        self.push_triangle()
+        self.finished_job()
+        packs = self.images()
+        self.assertEqual(self.s3.request("PUT", packs[0].rpartition("/")[0] + "/%23notes", b"stray")[0], 200)
+        self.ferry("remove", "triangle", "--images")
+        wait_until(lambda: set(packs).isdisjoint(self.images()), "the image to go")
+        with self.known_bug("s3-odd-key-stops-collection", saying="in vain"):
+            wait_until(lambda: not self.images(), "the stray object to go", 3)

@@ -1,0 +1,58 @@
+"""A farm works round a node that is only partly cut off, or that keeps restarting.
+
+An election or a late heartbeat can end each of these faults by chance, so each needs a race.
+"""
+
+import concurrent.futures
+import time
+
+from gates import GatedTest
+from test_etcd_members import option
+
+
+def sent_by(*workers):
+    """Each message names its sender."""
+    return lambda data: any(option(worker, "--listen").encode() in data for worker in workers)
+
+
+class Ports(GatedTest):
+    def test_commands_work_though_clients_cannot_reach_the_leader(self):
+        self.start_farm(1)
+        self.gate_coordinators()
+        self.farm.leader()[0]["--http"].close()
+        with self.known_bug("unreachable-leader-keeps-the-lead", needs_a_race=True, saying="exited with 75"):
+            self.ferry("status", "--patience", 10)
+
+    def test_a_push_does_not_wait_for_a_worker_that_reaches_no_gateway(self):
+        scene = self.make_harbor(size="10MB")
+        self.start_farm(3)
+        self.gate_coordinators()
+        for coordinator in self.farm.processes("coordinator"):
+            coordinator["--gateway-port"].refuses = sent_by(self.farm.processes("worker")[0])
+        with self.known_bug("worker-without-gateway-stalls-pushes", needs_a_race=True, saying="had not ended"):
+            self.ferry_within(15, "push", scene)
+
+
+class Elections(GatedTest):
+    def test_one_of_two_racks_that_are_parted_keeps_the_lead(self):
+        workers = self.start_farm(6).processes("worker")
+        self.gate_coordinators()
+        term = self.status()["term"]
+        for coordinator, far_rack in zip(self.farm.processes("coordinator"), (workers[:3], workers[3:]), strict=True):
+            coordinator["--listen"].refuses = sent_by(*far_rack)
+        time.sleep(30)
+        elections = self.status()["term"] - term
+        with self.known_bug("split-racks-swap-the-lead-for-ever", needs_a_race=True):
+            self.assertLessEqual(elections, 2)
+
+    def test_a_drain_ends_beside_a_leader_that_keeps_restarting(self):
+        self.start_farm(3)
+        self.ferry("push", self.make_harbor(size="10MB"))
+        leader = self.farm.leader()[0]
+        with concurrent.futures.ThreadPoolExecutor() as pool:
+            self.restart_with(leader)
+            drain = pool.submit(self.ferry_within, 15, "drain", "worker-0")
+            while not concurrent.futures.wait([drain], 0.4).done:
+                self.restart_with(leader)
+        with self.known_bug("restarting-leader-keeps-the-lead", needs_a_race=True):
+            drain.result()

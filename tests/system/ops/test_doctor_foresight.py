@@ -1,0 +1,55 @@
+"""What `ferry doctor` passes works."""
+
+import re
+import socket
+import time
+
+from gates import Gate, GatedTest
+from local_farm import wait_until
+from test_etcd_members import option
+
+
+class Findings(GatedTest):
+    def await_complaint(self, pattern):
+        def look():
+            time.sleep(2)
+            return re.search(f"(?m)^(PROBLEM|WARNING) +{pattern}", self.ferry("doctor", "farm", expect=None).stdout)
+
+        wait_until(look, "a complaint", seconds=12)
+
+    def test_no_worker_reaches_the_store(self):
+        self.start_farm(2, store=self.start_s3())
+        self.push_triangle()
+        gate = Gate(self, self.s3.ports[0])
+        gate.close()
+        for worker in self.farm.processes("worker"):
+            self.restart_with(worker, AWS_ENDPOINT_URL=gate.url)
+        # On a busy machine the leader's own probe may fail.
+        with self.known_bug("doctor-passes-unreachable-store", needs_a_race=True):
+            self.await_complaint("store: ")
+
+    def test_no_worker_reaches_the_standby(self):
+        self.start_farm(2)
+        self.gate_coordinators()
+        standby = self.farm.processes("coordinator")[1]
+        self.farm.kill(standby)
+        self.farm.leader()
+        for port in "--listen", "--gateway-port":
+            standby[port].close()
+        self.farm.restart(standby)
+        # On a busy machine the standby may be late to answer the doctor itself.
+        with self.known_bug("doctor-passes-a-standby-that-no-worker-reaches", needs_a_race=True):
+            self.await_complaint("coordinators: ")
+
+    def test_a_coordinator_cannot_start(self):
+        standby = self.start_farm(1).processes("coordinator")[1]
+        self.farm.kill(standby)
+        sound = [f'{key} = "{option(standby, "--" + key)}"' for key in ("listen", "http")]
+        sound.append(f"etcd = {option(standby, '--etcd').split(',')}")
+        taken = self.enterContext(socket.create_server(("127.0.0.1", 0))).getsockname()[1]
+        for slip in f"gateway-port = {taken}", 'etcd-user = "ferry"':
+            self.write("ferry.toml", "\n".join(["[coordinator]", *sound, slip]))
+            self.ferry_within(60, "coordinator", "--config", "ferry.toml", expect=(1, 2))
+            report = self.ferry("doctor", "coordinator", "--config", "ferry.toml", expect=None).stdout
+            with self.known_bug("doctor-passes-nodes-that-cannot-start"):
+                self.assertRegex(report, "PROBLEM +(config|ports): ")
