@@ -32,7 +32,7 @@ class Coordinator {
 
  private:
   void hear_orphan(const Address& worker, const pb::Heartbeat& heartbeat);
-  void lead(const std::map<std::string, std::string>& entries);
+  void lead(std::map<std::string, std::string> entries);
   pb::ApiResponse describe_self() const;
 
   CoordinatorOptions options_;

@@ -63,28 +63,30 @@ void Farm::start(Machine& machine) {
       timeline_, network, etcd, machine,
       [this, &machine](const std::string& line) { hear(machine, line); });
   Machine::Running& node = *machine.running;
-  const OpenStore open_store = [this, &machine, &node](const std::string& location) {
+  const OpenStore open_store =
+      [this, &machine, &node](const std::string& location) -> std::unique_ptr<ObjectStore> {
+    if (connect_to_store) return connect_to_store(machine);
     return std::make_unique<SimulatedObjectStore>(
         timeline_, location == "moved" ? moved_bucket : bucket, node.process, machine.name);
   };
   if (machine.role == Machine::Role::kCoordinator) {
     node.gateway_transport.emplace(timeline_, network, node.process, machine.name + ":gateway");
     Gateway& gateway = node.gateway.emplace(node.process, *node.gateway_transport, open_store);
-    node.coordinator.emplace(
-        CoordinatorOptions{
-            .name = machine.name,
-            .url = machine.name,
-            .kernel = kKernel,
-            .limits = {.unfinished_jobs = scenario_.max_waiting_jobs,
-                       .keep_images = scenario_.has_hoarder ? Hoarder::kKeepImages : 1h},
-            .replicas = {scenario_.replica_percent / 100},
-            .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
-            .address = machine.name,
-            .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); },
-            .copies = scenario_.copies,
-            .store = store_location,
-            .open_store = open_store},
-        node.process, node.transport, node.metadata);
+    CoordinatorOptions options{
+        .name = machine.name,
+        .url = machine.name,
+        .kernel = kKernel,
+        .limits = {.unfinished_jobs = scenario_.max_waiting_jobs,
+                   .keep_images = scenario_.has_hoarder ? Hoarder::kKeepImages : 1h},
+        .replicas = {scenario_.replica_percent / 100},
+        .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
+        .address = machine.name,
+        .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); },
+        .copies = scenario_.copies,
+        .store = store_location,
+        .open_store = open_store};
+    configure(options);
+    node.coordinator.emplace(std::move(options), node.process, node.transport, node.metadata);
     return;
   }
   WorkerOptions options{machine.name,   machine.domain,           {},
@@ -250,7 +252,7 @@ bool Farm::seems_at_hand(const BlobId& blob) const {
 }
 
 void Farm::hear(const Machine& machine, const std::string& line) {
-  const auto says = [&](const char* words) { return line.find(words) != std::string::npos; };
+  const auto says = [&](std::string_view words) { return line.find(words) != std::string::npos; };
   timeline_.log(machine.name, "{}", line);
   sightings_.note(Sighting::kQuarantine, says("cannot reach each other"));
   sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
@@ -264,6 +266,7 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   sightings_.note(Sighting::kDeadline, says("heard nothing"));
   sightings_.note(Sighting::kDamageFound,
                   (says("damaged") || says("checksum")) && !says("a message"));
+  if (says(kInternalError)) throw Violation("{} says: {}", machine.name, line);
   if (hears_lies) return;
   // Checksums keep damage from getting this far, so only a role's own bug can.
   if (says("makes no sense") || says("abandoning an attempt") || says("the rest of a batch"))

@@ -49,6 +49,7 @@ void Job::review_stored_image() {
   image_->review(has_ended());
   if (record_.least_samples() < record_.samples() || intended_counts_) return;
   const bool ends = is_stored() && !is_ending();
+  if (claim_check_.passes(context_.claim, context_.runtime.now(), ends) != ends) return;
   if (ends) intend_ending(pb::JobRecord::DONE);
   if (context_.farm.set_vouched_for(intended_, is_stored()) || ends) save(std::nullopt);
 }
