@@ -2,7 +2,7 @@
 
 **Status:** open. **Kind:** lost data. **Reproductions:** `operator/going_back_forgets_copies`.
 
-**How it showed.** It then has 2 copies, and says nothing. Two lost workers lost 13 regions. Giving `--copies 3` to `farm up` again avoids it.
+**How it showed.** It then has 2 copies, and says nothing. Two lost workers lost 13 regions.
 
 **Found by.** An independent reviewer of d44ac740 who covered the operator's tools.
 

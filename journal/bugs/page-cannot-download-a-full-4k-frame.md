@@ -10,4 +10,4 @@
 
 **Fix.** None has been tried.
 
-**Test.** `system.page_truth.Farm.test_there_is_room_to_download_a_4k_frame_with_every_layer`, which is marked as expected to fail.
+**Test.** `system.page_truth.Downloads.test_there_is_room_to_download_a_4k_frame_with_every_layer`, which is marked as expected to fail.

@@ -10,4 +10,4 @@
 
 **Fix.** None has been tried.
 
-**Test.** `system.page_truth.Farm.test_a_download_has_the_denoised_layer_or_the_page_says_otherwise`, which is marked as expected to fail.
+**Test.** `system.page_truth.Downloads.test_a_download_has_the_denoised_layer_or_the_page_says_otherwise`, which is marked as expected to fail.

@@ -90,6 +90,8 @@ class Farm(PageTest):
         with self.known_bug("page-hides-why-an-image-cannot-come"):
             wait_until(lambda: re.search("store|worker", str(self.browser.texts("footer, #refusal"))), "the reason", 5)
 
+
+class Downloads(PageTest):
     def test_there_is_room_to_download_a_4k_frame_with_every_layer(self):
         self.set_up(2, memory="512MB")
         lights = [{"type": "point", "position": [i, 9, 0], "intensity": 1, "group": f"g{i}"} for i in range(8)]

@@ -42,7 +42,7 @@ class Expiry(GatedTest):
         job = self.finished_job()
         end = time.monotonic() + 20
         while times[-1] < end:
-            self.ferry("backup")
+            wait_until(lambda: self.ferry("backup", expect=None).returncode == 0, "a backup")
             times.append(time.monotonic())
             time.sleep(2)
         kept = self.status(job)["kept_seconds"]
