@@ -34,7 +34,8 @@ class FramesOption {
 std::vector<FrameNumber> parse_frames(std::string_view text);
 // A source file is read at that frame, unless --time has fixed another.
 ImportOptions at_frame(ImportOptions options, FrameNumber frame);
-// Replaces the last run of '#' with the frame's number, padded with zeros to the same length.
+// Replaces the last run of '#' in each part of the path with the frame's number, padded with zeros
+// to the same length. A folder that exists as it is written keeps its name.
 std::string numbered(std::string path, FrameNumber frame);
 
 }  // namespace ferry
