@@ -133,7 +133,7 @@ class Push(FarmTest):
         self.assert_farm_renders(("balls", *DRAFT), self.reference("second", *DRAFT))
 
         self.assertNotIn("Sent", self.ferry("submit", "first", *DRAFT).stderr)
-        self.assertEqual({scene["name"] for scene in self.status()["scenes"]}, {"balls"})
+        self.assertEqual(sorted(scene["names"] for scene in self.status()["scenes"]), [["balls"], [self.folder.name]])
 
     def test_stops_at_a_corrupt_blob_and_resumes_once_it_is_mended(self):
         scene = self.make_harbor()
