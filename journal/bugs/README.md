@@ -98,6 +98,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [A worker that got SIGTERM while it started handed nothing over](notice-at-start.md): `worker/notice_at_start_kills_the_worker`
 - [`ferry live` wrote out every light, and lost keys, comments and the animation](live-writes-all-lights.md): `test-clients/live_save_drops_keys_of_other_lights`, `test-clients/live_save_freezes_the_stages_lights`
 - [Going back to a snapshot lost what had been typed since](live-snapshot-drops-typing.md)
 - [Blockers, and doors, merged as one value](live-merges-blockers-whole.md)

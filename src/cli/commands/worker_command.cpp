@@ -92,6 +92,7 @@ void leave(Worker& worker, AsioRuntime& runtime, std::chrono::seconds notice) {
 }
 
 void run_worker(const WorkerCommand& command) {
+  hold_termination(command.notice);
   const uint64_t memory = memory_cap(command);
   check_worker_memory("--memory", memory);
   for (const std::string& coordinator : command.coordinators) HostPort::parse(coordinator);

@@ -9,6 +9,7 @@
 #include <csignal>
 #include <cstdio>
 #include <mutex>
+#include <thread>
 
 #include "base/system/detached_thread.h"
 #include "base/system/temporary_file.h"
@@ -22,15 +23,27 @@ std::atomic<int> interrupting_signal = 0;
 
 std::mutex action_mutex;
 std::function<void()> interruption_action;
+std::atomic<std::chrono::seconds> longest_wait_for_an_action{};
 
 void note_interruption(int signal) {
   interrupting_signal = signal;
   sem_post(&interrupted);
 }
 
+void await_an_action() {
+  const auto since = std::chrono::steady_clock::now();
+  int further_signals = 0;
+  while (is_being_terminated() && further_signals == 0 &&
+         std::chrono::steady_clock::now() - since < longest_wait_for_an_action.load()) {
+    std::this_thread::sleep_for(std::chrono::milliseconds(10));
+    sem_getvalue(&interrupted, &further_signals);
+  }
+}
+
 // Dying of the signal, rather than exiting, is what tells a shell to stop its loop too.
 void clean_up_and_die_when_interrupted() {
   while (sem_wait(&interrupted) != 0) continue;
+  await_an_action();
   action_mutex.lock();
   if (interruption_action) interruption_action();
   Draft::abandon_all();
@@ -69,12 +82,15 @@ void die_quietly_if_output_is_unread() {
 OnInterruption::OnInterruption(std::function<void()> action) {
   const std::lock_guard lock(action_mutex);
   interruption_action = std::move(action);
+  longest_wait_for_an_action = std::chrono::seconds(0);
 }
 
 OnInterruption::~OnInterruption() {
   const std::lock_guard lock(action_mutex);
   interruption_action = nullptr;
 }
+
+void hold_termination(std::chrono::seconds longest) { longest_wait_for_an_action = longest; }
 
 bool is_being_terminated() { return interrupting_signal == SIGTERM; }
 

@@ -33,4 +33,7 @@ void await_another_interruption(std::chrono::seconds longest);
 // Prints `words` to standard error, on a line of their own.
 [[nodiscard]] OnInterruption say_if_interrupted(std::string words);
 
+// Until there is an OnInterruption, a lone SIGTERM waits for one, for so long at most.
+void hold_termination(std::chrono::seconds longest);
+
 }  // namespace ferry

@@ -2,11 +2,13 @@
 
 import json
 import shutil
+import socket
 import time
 
 from farm import FarmTest
 from harness import FERRY
 from local_farm import LocalFarm, wait_until
+from test_etcd_members import option
 from test_local_farm import is_running
 
 
@@ -40,6 +42,23 @@ class MovedFarm(FarmTest):
             new = self.enterContext(LocalFarm(FERRY, path)).up("--workers", 1).record["processes"]
             self.ferry("farm", "down", "--dir", f"{path}.old" if first == "old" else path)
             self.assertEqual((set(map(is_running, old)), set(map(is_running, new))), ({first != "old"}, {first != "new"}))
+
+
+class EarlyNotice(FarmTest):
+    def test_a_worker_that_is_still_starting_leaves_in_good_order(self):
+        farm = self.start_farm(2)
+        worker = farm.processes("worker")[0]
+        farm.kill(worker)
+        farm.restart(worker)
+        host, port = option(worker, "--listen").split(":")
+
+        def listens():
+            with socket.socket() as probe:
+                return probe.connect_ex((host, int(port))) == 0
+
+        wait_until(listens, "its port")
+        farm.restarted[-1].terminate()
+        self.assertEqual(farm.restarted[-1].wait(), 0)
 
 
 class SharedFolder(FarmTest):

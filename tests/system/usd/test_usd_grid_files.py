@@ -73,6 +73,12 @@ class GridFiles(UsdTest):
             pyopenvdb.write(str(self.file), grids=grids)
             self.assert_is_the_lump("density", index)
 
+    def test_a_name_that_looks_like_an_index_is_a_name(self):
+        wanted = lump()
+        wanted.name = "d[0]"
+        pyopenvdb.write(str(self.file), grids=[box((0, 0, 0), (2, 2, 2), 3, "d"), wanted])
+        self.assert_is_the_lump("d[0]")
+
     def test_a_grid_that_shares_a_tree_may_have_an_old_count_of_voxels(self):
         first = lump()
         first["file_voxel_count"] = 2**40

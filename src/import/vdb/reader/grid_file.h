@@ -54,13 +54,15 @@ class Outline : openvdb::io::Archive {
 
 // `wanted` is a name, for the first grid that has it, or NAME[N], for the one after N others.
 const auto& find_grid(const auto& grids, auto name_of, const std::string& wanted) {
+  if (const auto named = std::ranges::find(grids, wanted, name_of); named != grids.end())
+    return *named;
   std::map<std::string, int> counts;
   std::string others;
   for (const auto& grid : grids) {
     const std::string name = std::invoke(name_of, grid);
     const int earlier = counts[name]++;
     const std::string numbered = name + "[" + std::to_string(earlier) + "]";
-    if (wanted == name || wanted == numbered) return grid;
+    if (wanted == numbered) return grid;
     others.append(" ").append(earlier == 0 ? name : numbered);
   }
   throw Refusal("has no grid \"" + wanted + "\"; it has:" + (others.empty() ? " none" : others));
