@@ -24,9 +24,10 @@ void Speeds::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat, Instant n
   if (const double busy = totals.busy - gauge.totals.busy; gauge.since != Instant{} && busy > 0) {
     gauge.rays = max(0.0, totals.rays - gauge.totals.rays);
     gauge.rate = gauge.rays / busy;
-    gauge.power = clamp((totals.cpu - gauge.totals.cpu) / busy, 0.0, 1.0) /
-                  max(heartbeat.probe_microseconds(), 1U);
+    const double share_of_a_core = clamp((totals.cpu - gauge.totals.cpu) / busy, 0.0, 1.0);
+    gauge.power = share_of_a_core / max(heartbeat.probe_microseconds(), 1U);
     gauge.load = busy / threads / seconds(now - gauge.since);
+    gauge.lasting_power = gauge.power * clamp(gauge.load, share_of_a_core, 1.0);
     gauge.is_judged = false;
   }
   gauge.since = now;
@@ -51,7 +52,7 @@ double Speeds::usual(double Gauge::*figure) const {
 
 std::vector<WorkerNumber> Speeds::review(Instant now, uint64_t needed_memory) {
   const double usual_rate = usual(&Gauge::rate);
-  const double usual_power = usual(&Gauge::power);
+  const double usual_power = usual(&Gauge::lasting_power);
   std::vector<WorkerNumber> stragglers;
   if (usual_rate == 0 || usual_power == 0) return stragglers;
   uint64_t all_memory = 0;

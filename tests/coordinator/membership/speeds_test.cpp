@@ -100,6 +100,17 @@ TEST_F(SpeedsTest, LeavesAloneAFarmThatIsSlowAllOver) {
   EXPECT_TRUE(run(60s).empty());
 }
 
+// All get the same CPU time. Those that often rest wait less for it.
+TEST_F(SpeedsTest, LeavesAloneTheBusiestOfEqualWorkersThatShareCores) {
+  habits_.fill({12'000, 0.25});
+  habits_[0] = habits_[1] = habits_[2] = {3'000, 1};
+  EXPECT_TRUE(run(60s).empty());
+  EXPECT_EQ(speeds_.weight(0), 1);
+
+  habits_[3] = {500, 1};
+  EXPECT_EQ(run(7s), std::set<WorkerNumber>{3});
+}
+
 TEST_F(SpeedsTest, RelievesMostOfTheFarmIfTheRestDoMostOfTheWork) {
   habits_.fill({4'000, 1});
   habits_[0] = habits_[1] = {};
