@@ -10,6 +10,12 @@ namespace {
 // This much of the usual speed counts as all of it.
 constexpr double kNearlyAll = 0.8;
 constexpr double kSlowness = 3;  // Of a straggler.
+constexpr size_t kPowersKept = 7;
+
+double lower_median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
 
 }  // namespace
 
@@ -27,7 +33,10 @@ void Speeds::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat, Instant n
     const double share_of_a_core = clamp((totals.cpu - gauge.totals.cpu) / busy, 0.0, 1.0);
     gauge.power = share_of_a_core / max(heartbeat.probe_microseconds(), 1U);
     gauge.load = busy / threads / seconds(now - gauge.since);
-    gauge.lasting_power = gauge.power * clamp(gauge.load, share_of_a_core, 1.0);
+    // All of its power counts if it never waited for a core, or never rested.
+    if (gauge.powers.size() == kPowersKept) gauge.powers.erase(gauge.powers.begin());
+    gauge.powers.push_back(gauge.power * clamp(gauge.load, share_of_a_core, 1.0));
+    gauge.lasting_power = lower_median(gauge.powers);
     gauge.is_judged = false;
   }
   gauge.since = now;

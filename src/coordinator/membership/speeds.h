@@ -14,8 +14,9 @@ namespace ferry {
 // up with its work is left alone.
 //
 // Where equal workers share cores, one that often rests runs sooner when it wakes, and so seems
-// several times as fast as one that is always busy. To relieve the busy would only make others so.
-// The measure is therefore the power that the usual worker has shown that it can keep up.
+// several times as fast as one that is always busy. And one that has a core to itself for a second
+// may trace half the farm's rays. The measure is therefore the power that the usual worker has
+// shown that it can keep up.
 //
 // A straggler would hold up the rays of all the others, so it is relieved of its regions and tiles,
 // and only steals. If that gives no measurement, it is tried again later, with exponential backoff.
@@ -50,9 +51,10 @@ class Speeds {
     double rate = 0;   // Rays a busy second.
     double power = 0;  // Kernel probes a busy second.
     double load = 0;   // The share of its threads' time in which they had work.
-    // All of `power` if it never waited for a core, or never rested.
-    double lasting_power = 0;
     bool is_judged = true;
+
+    std::vector<double> powers;  // What it kept up through each of its last few measurements,
+    double lasting_power = 0;    // and their median.
 
     double last_ratio = 1;  // To the usual speed, at the judgement before.
     double weight = 1;

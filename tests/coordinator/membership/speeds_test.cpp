@@ -111,6 +111,16 @@ TEST_F(SpeedsTest, LeavesAloneTheBusiestOfEqualWorkersThatShareCores) {
   EXPECT_EQ(run(7s), std::set<WorkerNumber>{3});
 }
 
+TEST_F(SpeedsTest, IsNotMisledByWorkersThatHaveACoreToThemselvesInTurn) {
+  habits_.fill({3'000, 1});
+  run(8s);
+  for (Habit& lucky : habits_) {
+    lucky.speed = 60'000;
+    EXPECT_TRUE(run(2s).empty());
+    lucky.speed = 3'000;
+  }
+}
+
 TEST_F(SpeedsTest, RelievesMostOfTheFarmIfTheRestDoMostOfTheWork) {
   habits_.fill({4'000, 1});
   habits_[0] = habits_[1] = {};

@@ -128,6 +128,17 @@ TEST_F(TileSchedulerTest, AnOverduePieceIsGivenOutAgainAndCountsOnce) {
   EXPECT_FALSE(scheduler_.wants(stolen));
 }
 
+TEST_F(TileSchedulerTest, AKeeperThatHasSeenNoPieceEndTriesOneAgainBeforeTheRest) {
+  keeper_.trace(row_of_tiles(3, 1), {0, 1, 2});
+  while (steal(1)) continue;
+  world_.run_for(5s);
+  const Piece trial = scheduler_.take(kJob).value();
+  EXPECT_FALSE(scheduler_.take(kJob)) << "every piece may be as slow";
+  finish(trial);
+  EXPECT_TRUE(scheduler_.take(kJob));
+  EXPECT_TRUE(scheduler_.take(kJob));
+}
+
 TEST_F(TileSchedulerTest, ADeadThiefsPieceIsFreeAtOnce) {
   keeper_.trace(row_of_tiles(1, 1), {0});
   ASSERT_TRUE(steal(1));

@@ -1,0 +1,49 @@
+#include "simulator/calm_farm.h"
+
+namespace ferry::simulator {
+namespace {
+
+class WorkUnderWay : public CalmFarm {
+ protected:
+  WorkUnderWay() : CalmFarm(with_a_store()) {}
+
+  static Scenario with_a_store() {
+    Scenario stored = scenario();
+    stored.has_store = true;
+    stored.compute_time = 300ms;
+    return stored;
+  }
+
+  Artist& begin_a_frame() {
+    Artist& artist = order();
+    EXPECT_TRUE(run_until([&] { return job_.counters().rays() > 0; }, 60s));
+    return artist;
+  }
+  pb::Explanation::Retries retries() {
+    run_for(3s);
+    pb::ApiRequest request;
+    request.mutable_explain()->set_job(job_.job());
+    return ask(request).explanation().retries();
+  }
+};
+
+TEST_F(WorkUnderWay, OutlastsTheWaitForRegionsFromTheStore) {
+  const Artist& artist = begin_a_frame();
+  farm_.bucket.delay = 1s;
+  for (int lost = 0; lost < 3; ++lost) farm_.lose(worker(1));
+  ASSERT_TRUE(run_until(
+      [&] { return job_.reason().find("to come from the store") != std::string::npos; }, 10s));
+  ASSERT_TRUE(finishes(artist, 10min));
+  EXPECT_EQ(retries().discarded(), 0);
+  EXPECT_EQ(retries().untraceable(), 0);
+}
+
+TEST_F(WorkUnderWay, OutlastsTheDealingOfTilesToNewcomers) {
+  const Artist& artist = begin_a_frame();
+  for (int added = 0; added < 4; ++added) farm_.start(farm_.add(Machine::Role::kWorker));
+  ASSERT_TRUE(finishes(artist, 10min));
+  EXPECT_EQ(retries().discarded(), 0);
+}
+
+}  // namespace
+}  // namespace ferry::simulator
