@@ -245,14 +245,14 @@ bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
   // The keeper's own home retries its losses by itself, and a second worker would only wait for the
   // same servers.
   if (slot.is_here || slot.thief == taker.number) return false;
-  Duration usual = std::max({stolen_time_, taker.piece_time, own_piece_time_});
   const Instant out_since = slot.given_at - slot.out_before;
   // A keeper that has seen no piece end meanwhile does not know that any takes less. So it is
   // patient with a piece that it took over, and with the rest once it has given one out again.
-  if (last_result_ <= out_since) {
-    const Duration proven = std::max(slot.given_at, last_speculation_) - out_since;
-    usual = std::max(usual, std::min(proven, kMostPresumedTime));
-  }
+  const Duration presumed = last_result_ > out_since
+                                ? quickest_time_
+                                : std::max(slot.given_at, last_speculation_) - out_since;
+  const Duration usual = std::max(
+      {stolen_time_, taker.piece_time, own_piece_time_, std::min(presumed, kMostPresumedTime)});
   const Duration patience = backed_off(kLateness * usual, slot.times_given - 1);
   return context_.runtime.now() - out_since >= patience;
 }
@@ -429,11 +429,17 @@ void TileScheduler::discard(const Piece& piece) {
 }
 
 void TileScheduler::add(const Piece& piece, const TileSums& sums) {
-  last_result_ = context_.runtime.now();
   if (!wants(piece)) return discard(piece);
   if (moves_.successor_of(piece.job, piece.tile) != nullptr) moves_.forward(piece.with(sums));
   Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
-  unit.slots[piece.top / unit.rows_in_a_piece].is_done = true;
+  Slot& slot = unit.slots[piece.top / unit.rows_in_a_piece];
+  slot.is_done = true;
+  const Instant now = context_.runtime.now();
+  if (slot.times_given > 0) {
+    const Duration took = slot.out_before + (now - slot.given_at);
+    quickest_time_ = std::min<Duration>(took, quickest_time_ + (now - last_result_));
+    last_result_ = now;
+  }
   unit.sums->add(sums);
   commit_traced();
 }

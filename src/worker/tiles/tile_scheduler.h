@@ -144,6 +144,7 @@ class TileScheduler {
   std::deque<std::pair<TileStateName, Unit>> shelf_;  // The oldest first.
   Instant last_review_;
   Instant last_result_;
+  Duration quickest_time_{};  // Of the pieces that ended shortly before then.
   Instant last_speculation_;
   Duration own_piece_time_{};
   Duration stolen_time_;  // How long stolen pieces have lately been out.
