@@ -12,4 +12,6 @@
 
 **Bakes starve too.** In ten minutes of such churn, [the history checker](../history-checker.md#a-store-and-backups) had 1,413 small jobs, and every image was exact. But `ferry generate` found "no room for a task" on workers of 128 MB: 11 succeeded, 17 exited 75, and one outlasted its 150 s.
 
-**Next.** Let the rays for a lost region wait while the job goes on.
+**Letting the job go on.** Under this churn four frames cast 1.1 to 1.8 times their rays. In a build whose jobs went on for 10 s, while the rays for a lost region waited at their homes, two cast 1.3 and 2.0 times. An eighth of their paths were untraceable, probably since `PageFetcher::ask_more` gives up a page that has no server. That is no gain, so the change was dropped.
+
+**Next.** Let the hits that lack such a page wait too.

@@ -5,13 +5,12 @@ namespace {
 
 class WorkUnderWay : public CalmFarm {
  protected:
-  WorkUnderWay() : CalmFarm(with_a_store()) {}
+  WorkUnderWay() : CalmFarm(with_slow_turns()) {}
 
-  static Scenario with_a_store() {
-    Scenario stored = scenario();
-    stored.has_store = true;
-    stored.compute_time = 300ms;
-    return stored;
+  static Scenario with_slow_turns() {
+    Scenario slow = scenario();
+    slow.compute_time = 300ms;
+    return slow;
   }
 
   Artist& begin_a_frame() {
@@ -26,17 +25,6 @@ class WorkUnderWay : public CalmFarm {
     return ask(request).explanation().retries();
   }
 };
-
-TEST_F(WorkUnderWay, OutlastsTheWaitForRegionsFromTheStore) {
-  const Artist& artist = begin_a_frame();
-  farm_.bucket.delay = 1s;
-  for (int lost = 0; lost < 3; ++lost) farm_.lose(worker(1));
-  ASSERT_TRUE(run_until(
-      [&] { return job_.reason().find("to come from the store") != std::string::npos; }, 10s));
-  ASSERT_TRUE(finishes(artist, 10min));
-  EXPECT_EQ(retries().discarded(), 0);
-  EXPECT_EQ(retries().untraceable(), 0);
-}
 
 TEST_F(WorkUnderWay, OutlastsTheDealingOfTilesToNewcomers) {
   const Artist& artist = begin_a_frame();

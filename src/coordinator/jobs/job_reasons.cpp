@@ -55,10 +55,7 @@ std::string Job::obstacle() const {
   }
   if (scene_.is_missing_blobs() && lacks_a_blob())
     return fmt::format("{}. Besides, {}", scene_.describe_loss(), loss_.why);
-  // To stop would discard every path in flight, so rays wait a while for regions that are coming.
-  const bool goes_on =
-      tracing_ && !scene_.is_missing_blobs() && scene_.time_since_whole() < kRepairDelay;
-  if (!scene_.is_whole() && !goes_on)
+  if (!scene_.is_whole())
     return scene_.is_missing_blobs() ? scene_.describe_loss() : scene_.describe_wait();
   if (membership_.writable().empty()) return "no worker is up that can write to its disk";
   if (lacks_a_blob()) return loss_.why;
@@ -90,7 +87,6 @@ std::string Job::reason() const {
   }
   if (!needs_tracing()) return "";
   if (!tracing_ || !waiting_for_.empty()) return waiting_for_;
-  if (!scene_.is_whole()) return scene_.describe_wait();
   const std::string& trouble = context_.store.trouble;
   if (context_.store.is_failing || (!trouble.empty() && stalls_.is_stalled()))
     return "it may be waiting for texture pages from the store, which is in trouble: " + trouble;

@@ -40,16 +40,13 @@ void TraceOutbox::write_rays(RunBuffer& runs) {
     const auto [run, start, bytes] = departures_[i];
     append(runs.records(), ByteView(leaving_).subspan(start, bytes));
     if (i + 1 < departures_.size() && departures_[i + 1].run == run) continue;
-    const Ticket& its = ticket(static_cast<Attempt>(run));
-    if (const auto to = static_cast<WorkerNumber>(run >> 32); to != kNoWorker) {
-      runs.end_run(to, its, RunKind::kRays);
-    } else {
-      runs.end_run(its.home, its, RunKind::kReturned);
-    }
+    runs.end_run(static_cast<WorkerNumber>(run >> 32), ticket(static_cast<Attempt>(run)),
+                 RunKind::kRays);
   }
 }
 
 void TraceOutbox::write_results(const Account& account, RunBuffer& runs) {
+  if (account.is_lost) return runs.end_run(account.ticket.home, account.ticket, RunKind::kLost);
   for (uint32_t i = account.last_credit; i != kNoEntry; i = credits_[i].previous)
     merger_.add_credit(credits_[i].pixel, credits_[i].value);
   for (uint32_t i = account.last_light; i != kNoEntry; i = lights_[i].previous)

@@ -74,10 +74,12 @@ class TraceOutbox {
     if (has_clamp_ && ray.may_share_indirect_light())
       link(splits_, accounts_[attempt].last_split, ray.key.pixel, ray.key.sample);
   }
-  // The rest are the arguments of RayRecord::write. If `to` is kNoWorker, the ray is returned to
-  // its home, and waits there until its region has a server.
+  void report_lost(Attempt attempt) { accounts_[attempt].is_lost = true; }
+  // The rest are the arguments of RayRecord::write. If `to` is kNoWorker, the attempt is reported
+  // lost.
   void forward(Attempt attempt, WorkerNumber to, const auto& ray, const auto&... search) {
     note_crossing(attempt, ray);
+    if (to == kNoWorker) return report_lost(attempt);
     const auto start = static_cast<uint32_t>(leaving_.size());
     RayRecord::write(leaving_, ray, search...);
     departures_.push_back(
@@ -100,6 +102,7 @@ class TraceOutbox {
 
   struct Account {
     Ticket ticket;
+    bool is_lost = false;
     uint32_t last_credit = kNoEntry;
     uint32_t last_light = kNoEntry;
     uint32_t last_first_hit = kNoEntry;

@@ -81,13 +81,13 @@ TEST(TraceOutbox, MakesOneRunForEachAttemptAndWorker) {
   EXPECT_EQ(runs, 2 * 3 + 2);
 }
 
-TEST(TraceOutbox, ARayForNoWorkerGoesHomeAndLosesNoResult) {
+TEST(TraceOutbox, ARayForNoWorkerLosesItsAttemptAndNoOther) {
   TraceOutbox bag({});
   for (const uint32_t number : {1, 2}) bag.add_credit(bag.enter(ticket(number)), {}, 1);
   bag.forward(bag.enter(ticket(1)), kNoWorker, ShadowRay{}, Cursor{0});
   std::vector<RunKind> kinds;
   bag.take().for_each_run([&](WorkerNumber, const ferry::Run& run) { kinds.push_back(run.kind); });
-  EXPECT_EQ(kinds, (std::vector{RunKind::kReturned, RunKind::kResults, RunKind::kResults}));
+  EXPECT_EQ(kinds, (std::vector{RunKind::kLost, RunKind::kResults}));
 }
 
 }  // namespace
