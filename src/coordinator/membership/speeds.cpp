@@ -10,6 +10,12 @@ namespace {
 // This much of the usual speed counts as all of it.
 constexpr double kNearlyAll = 0.8;
 constexpr double kSlowness = 3;  // Of a straggler.
+constexpr size_t kPowersKept = 7;
+
+double lower_median(std::vector<double> values) {
+  std::ranges::sort(values);
+  return values[(values.size() - 1) / 2];
+}
 
 }  // namespace
 
@@ -24,9 +30,13 @@ void Speeds::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat, Instant n
   if (const double busy = totals.busy - gauge.totals.busy; gauge.since != Instant{} && busy > 0) {
     gauge.rays = max(0.0, totals.rays - gauge.totals.rays);
     gauge.rate = gauge.rays / busy;
-    gauge.power = clamp((totals.cpu - gauge.totals.cpu) / busy, 0.0, 1.0) /
-                  max(heartbeat.probe_microseconds(), 1U);
+    const double share_of_a_core = clamp((totals.cpu - gauge.totals.cpu) / busy, 0.0, 1.0);
+    gauge.power = share_of_a_core / max(heartbeat.probe_microseconds(), 1U);
     gauge.load = busy / threads / seconds(now - gauge.since);
+    // All of its power counts if it never waited for a core, or never rested.
+    if (gauge.powers.size() == kPowersKept) gauge.powers.erase(gauge.powers.begin());
+    gauge.powers.push_back(gauge.power * clamp(gauge.load, share_of_a_core, 1.0));
+    gauge.lasting_power = lower_median(gauge.powers);
     gauge.is_judged = false;
   }
   gauge.since = now;
@@ -51,7 +61,7 @@ double Speeds::usual(double Gauge::*figure) const {
 
 std::vector<WorkerNumber> Speeds::review(Instant now, uint64_t needed_memory) {
   const double usual_rate = usual(&Gauge::rate);
-  const double usual_power = usual(&Gauge::power);
+  const double usual_power = usual(&Gauge::lasting_power);
   std::vector<WorkerNumber> stragglers;
   if (usual_rate == 0 || usual_power == 0) return stragglers;
   uint64_t all_memory = 0;
