@@ -24,6 +24,7 @@ class Disk {
   struct Space {
     uint64_t free_bytes = 0;
     uint64_t volume = 0;  // Equal on nodes that share a file system, and so share the free bytes.
+    uint64_t volume_bytes = 0;
   };
   struct Piece {
     std::string name;

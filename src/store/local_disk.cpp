@@ -189,7 +189,7 @@ Disk::Space LocalDisk::space() const {
   std::error_code error;
   const fs::space_info space = fs::space(root_, error);
   if (error) fail(root_, "measure", error);
-  return {space.available, volume_};
+  return {space.available, volume_, space.capacity};
 }
 
 fs::path LocalDisk::prepare(const std::string& name) {

@@ -56,6 +56,7 @@ class TestMembership {
       const std::string name = fmt::format("worker-{}", heartbeats_.size());
       pb::Heartbeat& heartbeat = heartbeats_[static_cast<WorkerNumber>(heartbeats_.size())];
       heartbeat.set_free_bytes(kGigabyte);
+      heartbeat.set_volume(hash_text(name));
       heartbeat.set_term(1);
       pb::WorkerRecord& worker = *heartbeat.mutable_worker();
       worker.set_name(name);

@@ -73,6 +73,7 @@ void StorageFarm::hear(WorkerNumber worker) {
   pb::Heartbeat heartbeat;
   heartbeat.set_term(leader_.election.term());
   heartbeat.set_free_bytes(nodes_[worker]->disk.space().free_bytes);
+  heartbeat.set_volume(worker);
   heartbeat.set_blob_changes(nodes_[worker]->blobs.changes());
   pb::WorkerRecord& record = *heartbeat.mutable_worker();
   record.set_name(name_of(worker));

@@ -3,6 +3,7 @@
 #include "base/utf8.h"
 #include "coordinator/api/access.h"
 #include "coordinator/jobs/job_requests.h"
+#include "coordinator/schedule/job_fit.h"
 #include "render/shot_names.h"
 #include "shading/shot/shot_json.h"
 
@@ -167,18 +168,15 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
         const auto packed = ShotStore::is_for_etcd(record) ? RecordedShots::pack(*shot) : nullptr;
         return Submission{std::move(record), shot, packed};
       },
-      lifetime_.guard(reply.catching([this, parsed, index = scene.index(),
-                                      reply](const Result<Submission>& submission) {
-        if (!submission.value) throw BadInput("{}", submission.error);
-        const pb::JobRecord& record = submission.value->record;
-        if (record.frame_bytes() > frame_memory(membership_)) {
-          throw BadInput(
-              "the shot's lights and images need about {} on every worker, and the smallest has {} "
-              "for them; use fewer lights or smaller images, or give the workers more memory",
-              format_size(record.frame_bytes()), format_size(frame_memory(membership_)));
-        }
-        check_names(*submission.value, parsed, index, reply);
-      })));
+      lifetime_.guard(reply.catching(
+          [this, parsed, index = scene.index(), reply](const Result<Submission>& submission) {
+            if (!submission.value) throw BadInput("{}", submission.error);
+            const pb::JobRecord& record = submission.value->record;
+            // This comes before any refusal for now, which would only have the client try again.
+            if (board_.twin_of(record) == nullptr && !board_.awaits_shot(blob_id(record.shot())))
+              check_fit(record, &library_.find_kept(record.scene()), membership_);
+            check_names(*submission.value, parsed, index, reply);
+          })));
 }
 
 // If the index cannot be had, the job is taken all the same, and its workers check the names.

@@ -13,15 +13,15 @@ constexpr Duration kTimeToResume = 1h;
 constexpr size_t kMaxBakes = 256;
 constexpr size_t kPartsReleasedAtOnce = 128;
 
-// The disks keep room for the regions that a saved scene has lost, and only a push can fill it.
-uint64_t bytes_of_lost_regions(SceneLibrary& library) {
+// The disks keep room for the regions that a saved scene has lost, and only a push can fill it. Its
+// bake may have to make the scene's other regions again too.
+uint64_t bytes_of_scenes_with_losses(SceneLibrary& library) {
   uint64_t bytes = 0;
   for (const auto& [id, scene] : library.scenes()) {
     const pb::SceneRecord& record = scene.record();
     if (!record.was_held() || !scene.is_readable() || scene.can_be_fetched() || scene.is_shelved())
       continue;
-    bytes += (record.geometry_bytes() + record.texture_bytes()) / max(record.regions(), 1U) *
-             scene.lost_regions().size();
+    if (!scene.lost_regions().empty()) bytes += record.geometry_bytes() + record.texture_bytes();
   }
   return bytes;
 }
@@ -31,7 +31,7 @@ uint64_t bytes_of_lost_regions(SceneLibrary& library) {
 std::vector<WorkerNumber> bakers_of(const Membership& membership) {
   std::vector<WorkerNumber> bakers = membership.writable();
   std::erase_if(bakers, [&](WorkerNumber w) {
-    return membership.disks()[w].free <= membership.disks().reserve(w, Need::kNew);
+    return membership.disks()[w].free <= membership.disks().reserve_of_bakes(w);
   });
   return bakers.empty() ? membership.writable() : bakers;
 }
@@ -67,7 +67,7 @@ BakeApi::BakeApi(LeaderContext& context, const Membership& membership, BlobDirec
 // may be making lost regions again, and then needs no more than the room that is kept for them.
 void BakeApi::check_room_for(const pb::FindBakedRequest& scene) {
   const uint64_t new_bytes =
-      scene.new_bytes() - min(scene.new_bytes(), bytes_of_lost_regions(library_));
+      scene.new_bytes() - min(scene.new_bytes(), bytes_of_scenes_with_losses(library_));
   const std::vector<double> shares = fair_shares(membership_, scene.new_bytes());
   std::map<WorkerNumber, Burden> burdens;
   for (size_t place = 0; const WorkerNumber worker : membership_.writable()) {

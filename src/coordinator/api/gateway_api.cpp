@@ -202,7 +202,7 @@ pb::Response GatewayApi::place_bake(const pb::PlaceBake& request, const std::str
   const auto worker = static_cast<WorkerNumber>(request.worker());
   pb::Response response;
   set_payer(
-      add_target(membership_[worker].record, context_.disks.reserve(worker, Need::kNew), response),
+      add_target(membership_[worker].record, context_.disks.reserve_of_bakes(worker), response),
       artist, kTimesSpare, membership_);
   return response;
 }

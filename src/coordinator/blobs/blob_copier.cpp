@@ -31,9 +31,13 @@ bool BlobCopier::mend(const pb::BlobRef& blob, Need need, const Archive& archive
   const bool is_carried = holders.empty() && (archive || !context_.store.find(id));
   const WorkerNumber from = is_carried && !archive ? outcast_with(id) : kNoWorker;
   if (transfers_.contains(id) || (is_carried && !archive && from == kNoWorker)) return true;
-  const CopySet wanted = wanted_holders(
-      {.copies = membership_.wanted_copies(), .lot = id.low, .bytes = blob.bytes(), .need = need},
-      holders, membership_);
+  if (from != kNoWorker) need = Need::kVital;
+  const CopySet wanted = wanted_holders({.copies = membership_.wanted_copies(),
+                                         .lot = id.low,
+                                         .bytes = blob.bytes(),
+                                         .need = need,
+                                         .is_stored = context_.store.has(id)},
+                                        holders, membership_);
   const auto* const lacking = std::ranges::find_if(
       wanted, [&](WorkerNumber one) { return std::ranges::count(holders, one) == 0; });
   if (lacking == wanted.end()) return true;
@@ -123,7 +127,7 @@ void BlobCopier::review(bool strays_are_needed) {
   outcasts_.clear();
   for (const auto& [name, worker] : membership_.known()) {
     if (!membership_.is_up(worker) && membership_.seems_to_run(worker) &&
-        now - membership_[worker].down_since >= kRepairDelay)
+        (membership_[worker].has_notice || now - membership_[worker].down_since >= kRepairDelay))
       outcasts_.push_back(worker);
   }
   if (counts_.empty() && outcasts_.empty()) return;

@@ -194,7 +194,7 @@ void BlobDirectory::serve(const pb::LocateBlobs& request, const Endpoint::Respon
 
 // A blob that no scene or job has asked for was not counted when the room was shared out.
 Need BlobDirectory::need_of(const BlobId& id) const {
-  return context_.holds.is_held(id) ? Need::kRepair : Need::kNew;
+  return context_.holds.is_held(id) ? Need::kAdmitted : Need::kNew;
 }
 
 uint64_t BlobDirectory::reserve_for(const BlobId& id, WorkerNumber worker) const {
@@ -225,8 +225,10 @@ void BlobDirectory::require_room_for(const pb::BlobRef& blob, bool may_be_stale)
     if (fits_on(worker, blob)) continue;
     if (may_be_stale) context_.disks.confirm_shortage(blob.id(), membership_.writable());
     const uint64_t free_bytes = context_.disks[worker].free;
-    const uint64_t reserve = reserve_for(blob_id(blob), worker) + context_.disks[worker].promised;
-    context_.disks.want((blob.bytes() + reserve - free_bytes) * membership_.writable().size());
+    const uint64_t reserve =
+        context_.disks.shortage_of({{worker, blob.bytes()}}, need_of(blob_id(blob))).kept;
+    context_.disks.want((max(blob.bytes() + reserve, free_bytes) - free_bytes) *
+                        membership_.writable().size());
     throw NoRoom(fmt::format(
         "the disks are full: that of {} has {} free, and must keep {} for jobs and repairs",
         membership_[worker].record.name(), format_size(free_bytes), format_size(reserve)));

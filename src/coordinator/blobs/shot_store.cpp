@@ -60,7 +60,8 @@ bool ShotStore::needs_shared_room(const RecordedShots::Packed& packed) const {
   return packed->size() > max(kSmallShotBytes, room_of_a_place);
 }
 
-// As with the farm's other limits (admission.h), an artist must have less than is left.
+// As with the farm's other limits (admission.h), an artist must have less than is left, and gets
+// half at most.
 void ShotStore::check_share(const pb::JobRecord& job, const RecordedShots::Packed& packed,
                             const IsUnfinished& is_unfinished) const {
   if (recorded_.has(blob_id(job.shot())) || !needs_shared_room(packed)) return;
@@ -75,7 +76,7 @@ void ShotStore::check_share(const pb::JobRecord& job, const RecordedShots::Packe
     all += other->size();
     if (blob->second.artist == job.artist()) own += other->size();
   }
-  if (own == 0 || all + own < kRoomInEtcd) return;
+  if (own == 0 || (all + own < kRoomInEtcd && own + packed->size() <= kRoomInEtcd / 2)) return;
   throw NoRoom(
       fmt::format("compressed, the shots of {}'s unfinished jobs take {}, and the rest of "
                   "the {} that etcd has for them is kept for other artists",

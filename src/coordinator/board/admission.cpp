@@ -45,7 +45,7 @@ class Resource {
     Duration lasts;
   };
 
-  bool allows(uint64_t need) const { return all_ + need <= limit_ && own_ < limit_ - all_; }
+  bool allows(uint64_t need) const { return may_take(need, own_, all_, limit_); }
 
   const uint64_t limit_;
   uint64_t all_ = 0;
@@ -55,25 +55,35 @@ class Resource {
 
 }  // namespace
 
+bool may_take(uint64_t more, uint64_t own, uint64_t all, uint64_t limit) {
+  return all + more <= limit && own < limit - all && (own == 0 || own + more <= limit - limit / 2);
+}
+
 void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64_t image_bytes,
-                uint64_t tiles, const JobLimits& limits, std::optional<uint64_t> inherited_tiles) {
+                uint64_t tiles, const JobLimits& limits, std::optional<uint64_t> inherited_tiles,
+                uint64_t worker_tiles) {
   Resource queue(limits.unfinished_jobs);
   Resource queued_tiles(limits.unfinished_tiles());
   Resource leader(limits.leader_bytes);
   Resource board(limits.jobs);
   Resource disks(limits.image_bytes);
   Resource memory(limits.tiles);
+  Resource workers(worker_tiles);
   for (const Tenant& tenant : tenants) {
     const bool is_own = tenant.artist == artist;
-    if (tenant.ends_in) {
+    if (tenant.ends_in && !tenant.awaits_the_store) {
       queue.lease(1, is_own, *tenant.ends_in);
       queued_tiles.lease(tenant.tiles, is_own, *tenant.ends_in);
-      leader.lease(tenant.tiles * LeaderMemory::kBytesAnOpenTile, is_own, *tenant.ends_in);
     }
+    if (tenant.ends_in)
+      leader.lease(tenant.tiles * LeaderMemory::kBytesAnOpenTile, is_own, *tenant.ends_in);
     const Duration stay = tenant.ends_in.value_or(Duration{}) + tenant.kept_for;
     board.lease(1, is_own, stay);
     disks.lease(tenant.image_bytes, is_own, stay);
     memory.lease(tenant.tiles, is_own, stay);
+    if (tenant.is_on_workers)
+      workers.lease(tenant.tiles, is_own,
+                    tenant.is_for_the_store ? tenant.ends_in.value_or(kRepairDelay) : stay);
     leader.lease(tenant.tiles * LeaderMemory::kBytesAKeptTile, is_own, stay);
   }
 
@@ -104,6 +114,9 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
   if (const auto lack = std::move(memory).shortage(tiles))
     note(*lack, fmt::format("{} tiles of images that must be kept", lack->held),
          std::to_string(limits.tiles));
+  if (const auto lack = std::move(workers).shortage(tiles))
+    note(*lack, fmt::format("{} tiles of images that the workers must keep", lack->held),
+         std::to_string(worker_tiles));
   if (const auto lack = std::move(leader).shortage(
           tiles * (LeaderMemory::kBytesAKeptTile + LeaderMemory::kBytesAnOpenTile))) {
     note(*lack, format_size(lack->held) + " of jobs in the leader's memory",

@@ -174,7 +174,9 @@ void JobBoard::check_room(const pb::JobRecord& record) const {
     throw BadInput("job {} is {}'s, and only its own artist may supersede it", superseded,
                    old->second.record().artist());
   }
-  retention_.check_room_for(record, being_recorded_);
+  const auto scene = library_.scenes().find(record.scene());
+  retention_.check_room_for(record, being_recorded_,
+                            scene != library_.scenes().end() ? &scene->second : nullptr);
 }
 
 uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot,
@@ -207,6 +209,7 @@ uint32_t JobBoard::enter(pb::JobRecord record, const std::shared_ptr<const Bytes
   library_.scenes().at(record.scene()).pin(number);
   record.set_kernel(context_.farm.kernel());
   record.set_id(new_job_id(record, context_.farm.id()));
+  record.set_came_to_no_worker(membership_.writable().empty());
   record.set_submitted_at(context_.runtime.unix_seconds());
   context_.farm.raise_next_job(record.place() + 1);
   note_names(record);
@@ -259,7 +262,7 @@ void JobBoard::review_storage(BlobCopier& copier) {
 
 void JobBoard::review() {
   for (const auto& [number, job] : open_.jobs()) {
-    if (job->needs_tracing() && job->is_of_this_version() &&
+    if (job->needs_tracing() && job->is_of_this_version() && !job->room().yields_its_scene &&
         (job->has_ended() || !job->record().paused()))
       library_.scenes().at(job->record().scene()).demand();
   }

@@ -2,6 +2,8 @@
 
 #include <numeric>
 
+#include "coordinator/schedule/job_fit.h"
+
 namespace ferry {
 namespace {
 
@@ -19,6 +21,12 @@ bool never_started(const Job& job) { return job.has_ended() && job.record().star
 uint64_t image_bytes(const Job& job) { return never_started(job) ? 0 : job.record().film_bytes(); }
 uint64_t tiles_of(const Job& job) { return never_started(job) ? 0 : job.record().tiles(); }
 
+bool holds_no_room(const Job& job) { return !job.has_ended() && job.room().is_too_large; }
+// Whether the workers must keep its tiles, or be ready to.
+bool is_on_workers(const Job& job) {
+  return !job.is_stored() && (!holds_no_room(job) || job.is_on_disks());
+}
+
 uint64_t leader_bytes_of(uint64_t tiles, bool has_ended) {
   return tiles * (LeaderMemory::kBytesAKeptTile + (has_ended ? 0 : LeaderMemory::kBytesAnOpenTile));
 }
@@ -26,7 +34,9 @@ uint64_t leader_bytes_of(const Job& job) { return leader_bytes_of(tiles_of(job),
 
 // Each copy of a tile has two states while it is traced.
 uint64_t room_for_images(const Membership& membership, std::span<const WorkerNumber> workers) {
-  return membership.disks().room_for_jobs(workers) / membership.most_copies() / 2;
+  const size_t copies = membership.most_copies();
+  return membership.disks().room_for_jobs(workers, copies) /
+         clamp<size_t>(membership.known().size(), 1, copies) / 2;
 }
 
 }  // namespace
@@ -58,7 +68,8 @@ Retention::Workers Retention::workers_expected(Duration absence) const {
 // Returns how many more bytes of images and shots these workers' disks could take, or nothing if
 // they are too few to tell.
 std::optional<uint64_t> Retention::spare_room(const Workers& workers) const {
-  if (workers.size() < clamp<size_t>(membership_.known().size(), 1, 2)) return std::nullopt;
+  const size_t enough = context_.store.exists() ? 1 : 2;
+  if (workers.size() < clamp<size_t>(membership_.known().size(), 1, enough)) return std::nullopt;
   return room_for_images(membership_, workers);
 }
 
@@ -70,17 +81,8 @@ JobLimits Retention::limits(const Workers& workers) const {
   *room += shots_.bytes();
   for (const auto& entry : jobs_) *room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
   limits.image_bytes = min(limits.image_bytes, *room);
-  limits.tiles = min(limits.tiles, most_kept_tiles(workers));
+  limits.tiles = min(limits.tiles, most_kept_tiles(workers, membership_));
   return limits;
-}
-
-// Second copies are spread evenly, so the smallest worker sets the limit.
-uint64_t Retention::most_kept_tiles(const Workers& workers) const {
-  const size_t copies = min<size_t>(workers.size(), membership_.most_copies());
-  uint64_t tiles = UINT64_MAX;
-  for (const WorkerNumber worker : workers)
-    tiles = min(tiles, membership_[worker].budget().kept_tiles * workers.size() / copies);
-  return tiles;
 }
 
 // The older half go if room is lacking, and any that fill over half of the workers' records.
@@ -95,7 +97,7 @@ std::vector<uint32_t> Retention::images_in_the_way() {
   std::ranges::sort(cached, {}, [](const Job* job) { return job->record().ending_order(); });
   DiskLedger& disks = context_.disks;
   const bool lacks_room = disks.is_short() || disks.is_any_crowded(membership_.up());
-  const uint64_t most_tiles = most_kept_tiles(membership_.writable()) / 2;
+  const uint64_t most_tiles = most_kept_tiles(membership_.writable(), membership_) / 2;
   std::vector<uint32_t> numbers;
   for (const Job* job : cached) {
     if (tiles <= most_tiles && !(lacks_room && 2 * numbers.size() < cached.size())) break;
@@ -140,10 +142,23 @@ JobLimits Retention::limits_of_the_whole_farm() const {
   return most;
 }
 
-uint64_t Retention::unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& arriving) const {
+uint64_t Retention::tiles_of_the_whole_farm() const {
+  const uint64_t tiles = most_kept_tiles(known_workers(membership_), membership_);
+  if (membership_.writable().empty()) return tiles;
+  return max(tiles, most_kept_tiles(membership_.writable(), membership_));
+}
+
+// What one artist's jobs, or everyone's, may yet write of each copy.
+uint64_t Retention::unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& arriving,
+                                     std::optional<std::string_view> artist) const {
   uint64_t bytes = 0;
-  for (const auto& entry : jobs_) bytes += entry.second.has_ended() ? 0 : image_bytes(entry.second);
-  for (const auto& entry : arriving) bytes += entry.second.film_bytes();
+  const auto count = [&](const pb::JobRecord& record) {
+    if (!artist || record.artist() == *artist) bytes += record.film_bytes();
+  };
+  for (const auto& [number, job] : jobs_) {
+    if (!job.has_ended() && job.needs_tracing() && !holds_no_room(job)) count(job.record());
+  }
+  for (const auto& entry : arriving) count(entry.second);
   return bytes;
 }
 
@@ -156,30 +171,29 @@ void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
   for (const auto& entry : arriving)
     context_.memory.jobs += leader_bytes_of(entry.second.tiles(), false);
 
-  context_.disks.set_aside(2 * copies() * unfinished_bytes(arriving), membership_.writable());
+  context_.disks.set_aside_for_the_queue(2 * copies() * unfinished_bytes(arriving),
+                                         membership_.writable(), copies());
 }
 
 void Retention::check_room_for(const pb::JobRecord& record,
-                               const std::map<uint32_t, pb::JobRecord>& arriving) const {
+                               const std::map<uint32_t, pb::JobRecord>& arriving,
+                               const HeldScene* scene) const {
+  check_fit(record, scene, membership_);
   const JobLimits& stated = context_.options.limits;
   const uint64_t bytes = record.film_bytes() + shots_.bytes_wanted_by(record);
   if (bytes > stated.image_bytes) {
     throw BadInput("the image and its shot would take about {}, and the farm keeps {} at most",
                    format_size(bytes), format_size(stated.image_bytes));
   }
-  if (const uint64_t most = limits_of_the_whole_farm().tiles; record.tiles() > most) {
-    throw BadInput(
-        "the frame has {} tiles, and the workers have the memory to keep {}; render it in crops, "
-        "add workers, or give the smallest more memory",
-        record.tiles(), most);
-  }
   const auto guess = [](double seconds) {
     return Duration(static_cast<int64_t>(1e6 * min(seconds, kMostSecondsGuessed)));
   };
   std::vector<Tenant> tenants;
   for (const auto& [number, job] : jobs_) {
-    Tenant tenant{job.record().artist(), bytes_of(job), std::nullopt, stated.keep_images,
-                  tiles_of(job)};
+    Tenant tenant{job.record().artist(), bytes_of(job),         std::nullopt,
+                  stated.keep_images,    tiles_of(job),         job.awaits_the_store(),
+                  is_on_workers(job),    job.is_for_the_store()};
+    if (holds_no_room(job)) tenant.image_bytes -= image_bytes(job);
     if (job.has_ended()) {
       tenant.kept_for = kept_for(job);
       if (tenant.kept_for == Duration{}) continue;
@@ -196,24 +210,31 @@ void Retention::check_room_for(const pb::JobRecord& record,
   if (const auto old = jobs_.find(record.supersedes());
       old != jobs_.end() && !old->second.is_ending())
     inherited_tiles = old->second.record().tiles();
-  check_room(tenants, record.artist(), bytes, record.tiles(), limits(membership_.writable()),
-             inherited_tiles);
-  if (context_.store.exists()) {
-    uint64_t tiles = 0;
-    for (const auto& [number, job] : jobs_)
-      tiles += job.is_stored() || number == record.supersedes() ? 0 : tiles_of(job);
-    if (tiles + record.tiles() > most_kept_tiles(membership_.writable()))
-      throw NoRoom(
-          fmt::format("the workers lack the memory to keep its {} tiles beside the {} that the "
-                      "store does not have",
-                      record.tiles(), tiles));
-  }
+  JobLimits most = limits(membership_.writable());
+  most.tiles = stated.tiles;
+  const std::optional<uint64_t> spare = spare_room(membership_.writable());
+  check_room(tenants, record.artist(), bytes, record.tiles(), most, inherited_tiles,
+             spare ? most_kept_tiles(membership_.writable(), membership_) : stated.tiles);
+  if (!spare) return;
+
   // That counts the room of images which are past their time, but a job must have it beforehand.
-  const uint64_t needed = unfinished_bytes(arriving) + bytes;
-  if (const uint64_t spare = spare_room(membership_.writable()).value_or(needed); needed > spare) {
+  const uint64_t taken = unfinished_bytes(arriving);
+  // With a store, this is the only limit that the disks set, and so the one to share out.
+  const uint64_t own = context_.store.exists() && record.tiles() > inherited_tiles.value_or(0)
+                           ? unfinished_bytes(arriving, record.artist())
+                           : 0;
+  if (taken + bytes > *spare || (own > 0 && !may_take(bytes, own, taken, *spare))) {
     if (context_.store.exists())
       context_.disks.confirm_shortage(record.request_key(), membership_.writable());
-    context_.disks.want(2 * copies() * (needed - spare));
+    const uint64_t needed =
+        max(taken + bytes, own > 0 ? max(taken + own + 1, 2 * (own + bytes)) : 0);
+    context_.disks.want(2 * copies() * (needed - *spare));
+    if (taken + bytes <= *spare) {
+      throw NoRoom(
+          fmt::format("{} has {} of unfinished images, and the rest of the disks' room for {} is "
+                      "kept for other artists",
+                      record.artist(), format_size(own), format_size(*spare)));
+    }
     throw NoRoom("the disks have no room for its images and shots until older ones have gone");
   }
 }
@@ -264,19 +285,25 @@ std::vector<uint32_t> Retention::review() {
   uint64_t bytes = shots_.bytes();
   uint64_t tiles = 0;
   uint64_t leader_bytes = 0;
+  uint64_t worker_tiles = 0;
   for (const auto& entry : jobs_) {
     bytes += image_bytes(entry.second);
     leader_bytes += leader_bytes_of(entry.second);
     tiles += tiles_of(entry.second);
+    if (is_on_workers(entry.second)) worker_tiles += tiles_of(entry.second);
   }
+  const uint64_t most_worker_tiles =
+      context_.store.exists() ? tiles_of_the_whole_farm() : most.tiles;
   std::vector<uint32_t> expired;
   for (const Job* job : ended) {
     const bool has_room = jobs_.size() - expired.size() <= most.jobs / 2 &&
                           bytes <= most.image_bytes / 2 && tiles <= most.tiles / 2 &&
-                          leader_bytes <= most.leader_bytes;
+                          leader_bytes <= most.leader_bytes &&
+                          (job->is_for_the_store() || worker_tiles <= most_worker_tiles / 2);
     if (has_room && !job->record().transient() && !job->holds_up_a_drain()) continue;
     bytes -= bytes_of(*job);
     leader_bytes -= leader_bytes_of(*job);
+    if (is_on_workers(*job)) worker_tiles -= tiles_of(*job);
     tiles -= tiles_of(*job);
     expired.push_back(job->record().number());
   }
@@ -284,10 +311,19 @@ std::vector<uint32_t> Retention::review() {
   return expired;
 }
 
+// Whether it is worth expiring for the sake of the workers that are up. An image that the store is
+// yet to take is not, while others may be booting.
+bool Retention::frees_room(const Job& job, bool are_some_booting) const {
+  if (!context_.store.exists()) return job.is_at_hand();
+  if (!job.is_for_the_store()) return job.is_on_disks() || job.is_at_hand();
+  return job.is_at_hand() && !job.is_stored() && !are_some_booting;
+}
+
 // Adds to `expired` the oldest of the `old` jobs, if the workers that are left are short of room:
 // for a request that was refused, for the unfinished jobs and repairs, or for the tiles' records.
 void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>& expired) {
-  const Workers workers = workers_expected(kBootingTime);
+  // With a store, workers are destroyed for good as a matter of course, so none is waited for.
+  const Workers workers = workers_expected(context_.store.exists() ? Duration{} : kBootingTime);
   if (!spare_room(workers)) {
     context_.disks.take_wanted(UINT64_MAX);
     return;
@@ -295,6 +331,7 @@ void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>&
   Workers absent = workers;
   std::erase_if(absent, [&](WorkerNumber worker) { return membership_.is_up(worker); });
   const uint64_t coming_back = room_for_images(membership_, absent);
+  const bool starves = context_.disks.is_starving() && absent.empty();
   const uint64_t spare = room_for_images(membership_, membership_.writable()) + coming_back;
   const auto excess = [](uint64_t amount, uint64_t limit) { return amount - min(amount, limit); };
   uint64_t wanted = context_.disks.take_wanted(2 * copies() * coming_back);
@@ -305,23 +342,25 @@ void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>&
   uint64_t freeable = 0;
   uint64_t tiles = 0;
   for (const auto& [number, job] : jobs_) {
-    if (!going.contains(number) && !job.is_stored() && (!job.has_ended() || job.is_at_hand()))
+    if (!going.contains(number) && is_on_workers(job) && (!job.has_ended() || job.is_at_hand()))
       tiles += tiles_of(job);
   }
+  const bool are_some_booting = workers_expected(kBootingTime).size() > workers.size();
   for (const Job* job : old) {
     const uint64_t bytes = copies() * bytes_of(*job);
     if (going.contains(job->record().number())) {
       wanted = excess(wanted, bytes);
-    } else if (job->is_at_hand() && !job->is_stored()) {
+    } else if (frees_room(*job, are_some_booting)) {
       candidates.push_back(job);
       freeable += bytes;
     }
   }
   if (wanted > freeable) wanted = 0;
   wanted = max(wanted, 2 * copies() * excess(unfinished_bytes({}), spare));
-  if (spare == 0) wanted = max(wanted, freeable / 2);
+  if (spare == 0 || starves) wanted = max(wanted, freeable / 2);
 
-  const uint64_t most_tiles = limits(workers).tiles;
+  const uint64_t most_tiles =
+      min(context_.options.limits.tiles, most_kept_tiles(workers, membership_));
   for (const Job* job : candidates) {
     if (wanted == 0 && tiles <= most_tiles) break;
     wanted = excess(wanted, copies() * bytes_of(*job));

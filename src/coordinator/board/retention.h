@@ -19,7 +19,8 @@ namespace ferry {
 // away, an image expires only when its room is wanted, and if that frees room on those that are up.
 //
 // With a store, what the workers have of a finished image is only a cache. Images are then kept by
-// the stated limits alone, and the disks limit only the jobs that are unfinished.
+// the stated limits alone. The workers' disks and memory limit only what the store does not have,
+// and so a cancelled or transient job expires for their sake as it would with no store.
 class Retention {
  public:
   Retention(LeaderContext& context, const Membership& membership,
@@ -28,10 +29,11 @@ class Retention {
 
   // For how much longer a job that has ended must be kept.
   Duration kept_for(const Job& job) const;
-  // Throws NoRoom, or BadInput if the image could never fit. `arriving` has the jobs that are
+  // Throws NoRoom, or BadInput if the job could never run. `arriving` has the jobs that are
   // accepted but not yet on the board.
   void check_room_for(const pb::JobRecord& record,
-                      const std::map<uint32_t, pb::JobRecord>& arriving) const;
+                      const std::map<uint32_t, pb::JobRecord>& arriving,
+                      const HeldScene* scene = nullptr) const;
   // Sets aside, on each disk, its part of what the unfinished and `arriving` jobs may yet write.
   void claim_room(const std::map<uint32_t, pb::JobRecord>& arriving);
   // Returns the jobs that should expire now.
@@ -49,11 +51,13 @@ class Retention {
   Workers workers_expected(Duration absence) const;
   bool are_many_absent(Duration least) const;
   bool do_disks_mislead() const;
-  uint64_t most_kept_tiles(const Workers& workers) const;
+  uint64_t tiles_of_the_whole_farm() const;
   JobLimits limits(const Workers& workers) const;
   JobLimits limits_of_the_whole_farm() const;
   std::optional<uint64_t> spare_room(const Workers& workers) const;
-  uint64_t unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& arriving) const;
+  uint64_t unfinished_bytes(const std::map<uint32_t, pb::JobRecord>& arriving,
+                            std::optional<std::string_view> artist = {}) const;
+  bool frees_room(const Job& job, bool are_some_booting) const;
   void make_way(std::span<const Job* const> old, std::vector<uint32_t>& expired);
   uint64_t bytes_of(const Job& job) const;
   void give_up_strays_if_full();

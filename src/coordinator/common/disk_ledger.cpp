@@ -2,8 +2,10 @@
 
 #include <algorithm>
 #include <numeric>
+#include <set>
 
 #include "coordinator/common/refusals.h"
+#include "coordinator/common/room_apart.h"
 
 namespace ferry {
 namespace {
@@ -15,32 +17,81 @@ constexpr double kLargestDisk = 0x1p48;  // A cap, so that sums cannot overflow.
 void DiskLedger::Promise::add(WorkerNumber worker, int64_t bytes) {
   if (worker >= bytes_.size()) bytes_.resize(worker + 1);
   bytes_[worker] += bytes;
-  ledger_.disks_.at(worker).promised += bytes;
+  Disk& disk = ledger_.disks_.at(worker);
+  disk.promised += bytes;
+  if (bytes != 0 && ledger_.sharers_[worker].is_a_writer)
+    ledger_.volumes_[disk.volume].promised += bytes;
 }
 
 void DiskLedger::Promise::clear() {
   for (size_t worker = 0; worker < bytes_.size(); ++worker)
-    ledger_.disks_[worker].promised -= bytes_[worker];
+    clear(static_cast<WorkerNumber>(worker));
   bytes_.clear();
 }
 
 void DiskLedger::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat) {
   Disk& disk = disks_[worker];
+  Sharer& sharer = sharers_[worker];
   const pb::DiskUse& use = heartbeat.disk_use();
+  const uint64_t stored = use.blobs() + use.tiles();
+  if (sharer.is_a_writer) {
+    Volume& volume = volumes_[heartbeat.volume()];
+    if (disk.volume != heartbeat.volume()) {
+      volumes_[disk.volume].promised -= disk.promised;
+      volume.promised += disk.promised;
+      sharer.counted = sharer.heard_at_written = volume.written;
+    }
+    if (heartbeat.free_bytes_age_ms() <= sharer.age_ms) sharer.counted = sharer.heard_at_written;
+    const uint64_t written = stored - min(stored, sharer.stored);
+    sharer.counted += written;
+    sharer.heard_at_written = volume.written += written;
+  }
+  sharer.stored = stored;
+  sharer.age_ms = heartbeat.free_bytes_age_ms();
   disk.free = heartbeat.free_bytes();
-  disk.used = use.blobs() + use.tiles() + use.temporary();
+  disk.used = stored + use.temporary();
+  disk.tiles = use.tiles();
+  disk.size = heartbeat.volume_bytes();
   disk.volume = heartbeat.volume();
   disk.domain = hash_text(heartbeat.worker().domain());
   disk.measured_at = runtime_.now() - 1ms * heartbeat.free_bytes_age_ms();
 }
 
+void DiskLedger::set_writers(Workers workers) {
+  std::unordered_map<uint64_t, Volume> volumes;
+  for (const WorkerNumber worker : workers) {
+    Volume& volume = volumes[disks_[worker].volume];
+    volume.written = volumes_[disks_[worker].volume].written;
+    volume.promised += disks_[worker].promised;
+    Sharer& sharer = sharers_[worker];
+    if (!sharer.is_a_writer) sharer.counted = sharer.heard_at_written = volume.written;
+  }
+  volumes_ = std::move(volumes);
+  for (Sharer& sharer : sharers_) sharer.is_a_writer = false;
+  for (const WorkerNumber worker : workers) sharers_[worker].is_a_writer = true;
+}
+
+double DiskLedger::free_now(WorkerNumber worker) const {
+  const Disk& disk = disks_[worker];
+  const Sharer& sharer = sharers_[worker];
+  const uint64_t unseen =
+      sharer.is_a_writer ? volumes_.at(disk.volume).written - sharer.counted : 0;
+  return static_cast<double>(disk.free - min(disk.free, unseen));
+}
+
 double DiskLedger::unpromised(WorkerNumber worker) const {
-  return static_cast<double>(disks_[worker].free) - static_cast<double>(disks_[worker].promised);
+  const Disk& disk = disks_[worker];
+  return free_now(worker) - static_cast<double>(sharers_[worker].is_a_writer
+                                                    ? volumes_.at(disk.volume).promised
+                                                    : disk.promised);
 }
 
 uint64_t DiskLedger::reserve(WorkerNumber worker, Need need) const {
   if (need >= Need::kJob) return kDiskReserveOfJobs / 2;
-  const uint64_t of_jobs = kDiskReserveOfJobs + disks_[worker].set_aside;
+  const Disk& disk = disks_[worker];
+  if (need == Need::kRepair || (need == Need::kAdmitted && awaited.uploads))
+    return kDiskReserveOfJobs + disk.set_aside;
+  const uint64_t of_jobs = kDiskReserveOfJobs + max(disk.set_aside, disk.queued);
   return need == Need::kNew ? max(kDiskReserve, of_jobs) : of_jobs;
 }
 
@@ -48,31 +99,44 @@ double DiskLedger::room(WorkerNumber worker, Need need) const {
   return unpromised(worker) - static_cast<double>(reserve(worker, need));
 }
 
+void DiskLedger::note_refusal(WorkerNumber worker, uint64_t bytes) {
+  has_new_refusals_ |= refusals_.try_emplace(worker, Refusal{bytes, runtime_.now()}).second;
+}
+
+bool DiskLedger::review_refusals() {
+  const size_t ended = std::erase_if(refusals_, [&](const auto& entry) {
+    const Duration age = runtime_.now() - entry.second.at;
+    return age >= kBootingTime ||
+           (age >= kRepairDelay && fits(entry.first, entry.second.bytes, Need::kRepair));
+  });
+  const bool has_changed = has_new_refusals_ || ended > 0;
+  has_new_refusals_ = false;
+  return has_changed;
+}
+
 uint64_t DiskLedger::room_for_scenes(Workers workers) const {
   std::map<uint64_t, double> by_volume;
-  for (const WorkerNumber worker : workers) {
-    const auto [volume, is_new] =
-        by_volume.try_emplace(disks_[worker].volume, room(worker, Need::kNew));
-    if (!is_new) volume->second -= static_cast<double>(disks_[worker].promised);
-  }
+  for (const WorkerNumber worker : workers)
+    by_volume.try_emplace(disks_[worker].volume, room(worker, Need::kNew));
   uint64_t all = 0;
   for (const auto& entry : by_volume)
     all += static_cast<uint64_t>(clamp(entry.second, 0.0, kLargestDisk));
   return all;
 }
 
-DiskLedger::Shortage DiskLedger::shortage_of(const std::map<WorkerNumber, uint64_t>& bytes) const {
+DiskLedger::Shortage DiskLedger::shortage_of(const std::map<WorkerNumber, uint64_t>& bytes,
+                                             Need need) const {
   std::map<uint64_t, Shortage> volumes;
   for (const auto& [worker, needed] : bytes) {
     Shortage& volume = volumes[disks_[worker].volume];
     volume.worker = worker;
     volume.needed += needed;
-    volume.kept += disks_[worker].promised;
     volume.used += disks_[worker].used;
   }
   Shortage worst;
   for (auto& [id, volume] : volumes) {
-    volume.kept += reserve(volume.worker, Need::kNew);
+    const auto free = static_cast<double>(disks_[volume.worker].free);
+    volume.kept = static_cast<uint64_t>(clamp(free - room(volume.worker, need), 0.0, kLargestDisk));
     const uint64_t all = volume.needed == 0 ? 0 : volume.needed + volume.kept;
     volume.lacking = (all - min(all, disks_[volume.worker].free)) * volumes.size();
     if (volume.lacking > worst.lacking) worst = volume;
@@ -103,66 +167,78 @@ void DiskLedger::confirm_shortage(const std::string& subject, Workers workers) {
   shortages_.erase(subject);
 }
 
-std::vector<uint64_t> DiskLedger::rooms_for_jobs(Workers workers) const {
-  bool has_domains = false;
-  std::map<uint64_t, double> sharers;
-  for (const WorkerNumber worker : workers) {
-    ++sharers[disks_[worker].volume];
-    has_domains |= disks_[worker].domain != disks_[workers[0]].domain;
-  }
-  const auto group_of = [&](WorkerNumber one) { return has_domains ? disks_[one].domain : one; };
-  const auto share_of = [&](WorkerNumber worker) {
-    const double free = disks_[worker].measured_at == Instant{}
-                            ? kLargestDisk
-                            : unpromised(worker) - static_cast<double>(kDiskReserveOfJobs);
-    return clamp(free, 0.0, kLargestDisk) / sharers[disks_[worker].volume];
+std::vector<double> DiskLedger::rooms_for_jobs(Workers workers, Measure measure) const {
+  struct Sum {
+    double workers = 0;
+    double freed = 0;
   };
-  std::map<uint64_t, double> groups;
-  double all = 0;
+  std::unordered_map<uint64_t, Sum> sums;
   for (const WorkerNumber worker : workers) {
-    groups[group_of(worker)] += share_of(worker);
-    all += share_of(worker);
+    const Disk& disk = disks_[worker];
+    Sum& sum = sums[disk.volume];
+    ++sum.workers;
+    if (measure == Measure::kWithoutImages) sum.freed += static_cast<double>(disk.tiles);
+    if (measure == Measure::kWithoutData) sum.freed += static_cast<double>(disk.used);
   }
-  std::vector<uint64_t> rooms;
+  const uint64_t kept = kDiskReserveOfJobs / (measure >= Measure::kUtmost ? 2 : 1);
+  std::vector<double> rooms;
   for (const WorkerNumber worker : workers) {
-    const double own = groups[group_of(worker)];
-    const double others = max(0.0, all - own);
-    const double usable = groups.size() > 1 && own > others ? others / own : 1;
-    rooms.push_back(static_cast<uint64_t>(share_of(worker) * usable));
+    const Disk& disk = disks_[worker];
+    const Sum& sum = sums[disk.volume];
+    double free = measure == Measure::kSpare ? unpromised(worker) : free_now(worker) + sum.freed;
+    if (measure == Measure::kWholeVolume)
+      free = disk.size > 0 ? static_cast<double>(disk.size) : kLargestDisk;
+    if (disk.measured_at == Instant{}) free = kLargestDisk;
+    rooms.push_back(clamp(free - static_cast<double>(kept), 0.0, kLargestDisk) / sum.workers);
   }
   return rooms;
 }
 
-uint64_t DiskLedger::room_for_jobs(Workers workers) const {
-  const std::vector<uint64_t> rooms = rooms_for_jobs(workers);
-  return std::reduce(rooms.begin(), rooms.end());
+// As in Membership, a domain does not count if all its workers are out of room.
+std::vector<double> DiskLedger::usable(Workers workers, size_t copies, Measure measure) const {
+  std::set<uint64_t> domains;
+  for (const WorkerNumber worker : workers) {
+    if (!is_out_of_room(worker)) domains.insert(disks_[worker].domain);
+  }
+  std::vector<WorkerRoom> rooms;
+  for (const double room : rooms_for_jobs(workers, measure)) {
+    const uint64_t own = disks_[workers[rooms.size()]].domain;
+    rooms.push_back({domains.empty() || domains.contains(own) ? own : *domains.begin(), room});
+  }
+  return usable_rooms(rooms, copies);
 }
 
-void DiskLedger::set_aside(uint64_t bytes, Workers workers) {
-  const std::vector<uint64_t> rooms = rooms_for_jobs(workers);
-  const auto all = static_cast<double>(std::reduce(rooms.begin(), rooms.end()) + 1);
-  const double share = min(static_cast<double>(bytes) / all, 1.0);
-  std::map<uint64_t, uint64_t> by_volume;
+uint64_t DiskLedger::room_for_jobs(Workers workers, size_t copies, Measure measure) const {
+  const std::vector<double> rooms = usable(workers, copies, measure);
+  return static_cast<uint64_t>(std::accumulate(rooms.begin(), rooms.end(), 0.0));
+}
+
+// Returns each volume's part of so many bytes.
+std::map<uint64_t, double> DiskLedger::spread(uint64_t bytes, Workers workers,
+                                              size_t copies) const {
+  std::map<uint64_t, double> parts;
+  if (bytes == 0) return parts;
+  const std::vector<double> rooms = usable(workers, copies, Measure::kSpare);
+  const double all = std::accumulate(rooms.begin(), rooms.end(), 1.0);
   for (size_t i = 0; i < workers.size(); ++i)
-    by_volume[disks_[workers[i]].volume] +=
-        static_cast<uint64_t>(static_cast<double>(rooms[i]) * share);
-  for (Disk& disk : disks_) disk.set_aside = by_volume[disk.volume];
+    parts[disks_[workers[i]].volume] += rooms[i] * min(static_cast<double>(bytes) / all, 1.0);
+  return parts;
 }
 
-std::set<WorkerNumber> DiskLedger::cramped_by(uint64_t bytes, Workers workers) const {
-  const auto lacking_room = [&](size_t sharers) {
-    std::set<WorkerNumber> found;
-    for (const WorkerNumber worker : workers) {
-      const uint64_t needed = kDiskReserveOfJobs + bytes / sharers;
-      if (unpromised(worker) < static_cast<double>(needed)) found.insert(worker);
-    }
-    return found;
-  };
-  std::set<WorkerNumber> cramped = lacking_room(workers.size());
-  if (2 * cramped.size() >= workers.size() ||
-      lacking_room(workers.size() - cramped.size()) != cramped)
-    cramped.clear();
-  return cramped;
+void DiskLedger::set_aside_for_the_queue(uint64_t bytes, Workers workers, size_t copies) {
+  std::map<uint64_t, double> parts = spread(bytes, workers, copies);
+  for (Disk& disk : disks_) disk.queued = static_cast<uint64_t>(parts[disk.volume]);
+}
+
+void DiskLedger::set_aside_for_the_first(uint64_t bytes, Workers workers, size_t copies) {
+  std::map<uint64_t, double> parts = spread(bytes, workers, copies);
+  std::map<uint64_t, double> halves;
+  for (size_t i = 0; const double room : rooms_for_jobs(workers, Measure::kWithoutData))
+    halves[disks_[workers[i++]].volume] += room / 2;
+  for (const WorkerNumber worker : workers) {
+    Disk& disk = disks_[worker];
+    disk.set_aside = static_cast<uint64_t>(min(parts[disk.volume], halves[disk.volume]));
+  }
 }
 
 uint64_t DiskLedger::take_wanted(uint64_t coming_back) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include <map>
-#include <set>
+#include <unordered_map>
 
 #include "coordinator/config/timing.h"
 #include "protocol/control.pb.h"
@@ -10,14 +10,16 @@ namespace ferry {
 
 // Why something wants room on a disk. Each may take some that those before it must leave free.
 enum class Need : uint8_t {
-  kNew,     // A scene, a bake or a move, which can be refused or put off.
-  kRepair,  // Another copy of something. It leaves only the room of the accepted jobs.
-  kJob,     // What an accepted job cannot do without. It leaves only enough for the disk to work.
-  kVital,   // Something tiny, or something that has no copy. It is tried whatever the room.
+  kNew,       // A scene, a bake or a move, which can be refused or put off.
+  kAdmitted,  // An upload that is waited for. It leaves the room of all the accepted jobs.
+  kRepair,    // A copy that is lacking. It leaves only the room of the first job.
+  kJob,       // What an accepted job cannot do without. It leaves only enough for the disk to work.
+  kVital,     // Something tiny, or something's last copy. It is tried whatever the room.
 };
 
 // The room on the workers' disks: what they report free, less what has been promised to copies that
-// are on their way, and what is set aside for jobs. So no room is given out twice.
+// are on their way, and what is set aside for jobs. So no room is given out twice. Workers that
+// share a volume share all of that.
 class DiskLedger {
  public:
   using Workers = std::span<const WorkerNumber>;
@@ -42,11 +44,30 @@ class DiskLedger {
   struct Disk {
     uint64_t free = 0;
     uint64_t used = 0;    // By the farm.
+    uint64_t tiles = 0;   // The part of that which images take.
+    uint64_t size = 0;    // Of its volume, or zero if that is not known.
     uint64_t volume = 0;  // Its file system, which several workers may share.
     uint64_t domain = 0;  // A hash of its failure domain.
     Instant measured_at;  // Zero until its worker has been heard.
     int64_t promised = 0;
-    uint64_t set_aside = 0;  // For what unfinished jobs may yet write to its volume.
+    uint64_t set_aside = 0;  // For what the first job may yet write to its volume.
+    uint64_t queued = 0;     // The same for all the unfinished jobs.
+  };
+
+  // What counts as a disk's room for jobs.
+  enum class Measure : uint8_t {
+    kSpare,          // What is free and not promised.
+    kFree,           // What is free.
+    kUtmost,         // From here on, with the half of the reserve that a disk can do without.
+    kWithoutImages,  // What would be free if all tiles were deleted,
+    kWithoutData,    // or all that the farm has there,
+    kWholeVolume,    // or all that anyone has there.
+  };
+
+  // What the unfinished jobs are waiting for, which may therefore take their room.
+  struct Awaited {
+    std::string scene;     // That of the first job.
+    bool uploads = false;  // Some job has lost blobs that only a client can bring back.
   };
 
   // What a volume would need to take some new blobs.
@@ -62,6 +83,8 @@ class DiskLedger {
 
   void hear(WorkerNumber worker, const pb::Heartbeat& heartbeat);
   Disk& operator[](WorkerNumber worker) { return disks_[worker]; }
+  // What is promised to any other worker takes no room from those that share its volume.
+  void set_writers(Workers workers);
 
   // The bytes that such a need must leave free.
   uint64_t reserve(WorkerNumber worker, Need need) const;
@@ -70,10 +93,21 @@ class DiskLedger {
   bool fits(WorkerNumber worker, uint64_t bytes, Need need) const {
     return need == Need::kVital || static_cast<double>(bytes) <= room(worker, need);
   }
+  // A bake does not say which scene it makes, so any may be the one that the jobs wait for.
+  uint64_t reserve_of_bakes(WorkerNumber worker) const {
+    return max(kDiskReserve, reserve(worker, Need::kAdmitted));
+  }
+
+  // Notes that a copy must stay in its failure domain, because this worker in another has no room
+  // for so many bytes. The worker is out of room until it has, or until it is time to try it again.
+  void note_refusal(WorkerNumber worker, uint64_t bytes);
+  bool is_out_of_room(WorkerNumber worker) const { return refusals_.contains(worker); }
+  // Returns true if that has changed for any worker since the last call.
+  bool review_refusals();
 
   uint64_t room_for_scenes(Workers workers) const;
   // Returns the volume that would lack most if each worker took so many bytes.
-  Shortage shortage_of(const std::map<WorkerNumber, uint64_t>& bytes) const;
+  Shortage shortage_of(const std::map<WorkerNumber, uint64_t>& bytes, Need need) const;
   // A worker's figure may still count the source that a bake has just deleted. So call this before
   // a scene or bake is refused. It throws NotYetKnown until every figure is newer than its first
   // call.
@@ -89,13 +123,19 @@ class DiskLedger {
   void note_eviction() { last_eviction_ = runtime_.now(); }
   Instant last_eviction() const { return last_eviction_; }
 
-  // No worker or failure domain counts for more than all the others, since copies are kept apart.
   // One that is down has the room that it last reported, and one that was never heard any amount.
-  uint64_t room_for_jobs(Workers workers) const;
-  // Replaces what was set aside for jobs. Each disk gives in proportion to its room.
-  void set_aside(uint64_t bytes, Workers workers);
-  // The few workers that lack room for an even share of a job, if the rest have room for all of it.
-  std::set<WorkerNumber> cramped_by(uint64_t bytes, Workers workers) const;
+  // Those on one volume have equal parts of it.
+  std::vector<double> rooms_for_jobs(Workers workers, Measure measure) const;
+  // The sum of those, as far as so many copies can be kept apart in it (room_apart.h).
+  uint64_t room_for_jobs(Workers workers, size_t copies, Measure measure = Measure::kSpare) const;
+  // These replace what was set aside. Each disk gives in proportion to its room, but the first job
+  // keeps repairs off half of a disk at most.
+  void set_aside_for_the_queue(uint64_t bytes, Workers workers, size_t copies);
+  void set_aside_for_the_first(uint64_t bytes, Workers workers, size_t copies);
+
+  // Notes that an accepted job cannot start for want of room. Whatever may be deleted makes way.
+  void note_starving() { last_starving_ = last_shortage_ = runtime_.now(); }
+  bool is_starving() const { return runtime_.now() < last_starving_ + kReportingTime; }
 
   // Asks for old images to make way, after a refusal for want of so many bytes on all the disks.
   void want(uint64_t bytes) { wanted_ = max(wanted_, bytes); }
@@ -104,12 +144,39 @@ class DiskLedger {
   // When that was last more than nothing.
   Instant last_lack() const { return last_lack_; }
 
+  Awaited awaited;
+
  private:
+  // A worker measures its volume once a second, and knows only of its own writes in between. So the
+  // ledger counts those of the others, whose promises end as soon as they report them.
+  struct Volume {
+    int64_t promised = 0;  // To its writers.
+    uint64_t written = 0;  // By all its workers, ever.
+  };
+  struct Sharer {
+    bool is_a_writer = false;
+    uint64_t stored = 0;
+    uint32_t age_ms = 0;            // Of its last figure.
+    uint64_t heard_at_written = 0;  // The volume's `written` at its last heartbeat.
+    uint64_t counted = 0;           // How much of `written` that figure surely allows for.
+  };
+  struct Refusal {
+    uint64_t bytes = 0;
+    Instant at;
+  };
+
+  double free_now(WorkerNumber worker) const;
   double unpromised(WorkerNumber worker) const;
-  std::vector<uint64_t> rooms_for_jobs(Workers workers) const;
+  std::vector<double> usable(Workers workers, size_t copies, Measure measure) const;
+  std::map<uint64_t, double> spread(uint64_t bytes, Workers workers, size_t copies) const;
 
   const Runtime& runtime_;
   std::vector<Disk> disks_ = std::vector<Disk>(kMaxWorkers);
+  std::vector<Sharer> sharers_ = std::vector<Sharer>(kMaxWorkers);
+  std::unordered_map<uint64_t, Volume> volumes_;  // Those that have writers.
+  std::map<WorkerNumber, Refusal> refusals_;
+  bool has_new_refusals_ = false;
+  Instant last_starving_ = Instant::min();
   Instant last_shortage_;
   Instant last_eviction_;
   uint64_t wanted_ = 0;

@@ -8,10 +8,18 @@ namespace {
 // The reluctance, and then how far a copy would go into the disk's reserves.
 using Cost = std::pair<double, double>;
 
+uint64_t bytes_on(const Thing& thing, WorkerNumber worker) {
+  return thing.bytes + (thing.bytes_beside ? thing.bytes_beside(worker) : 0);
+}
+
+bool fits(const Thing& thing, WorkerNumber worker, Need need, const Membership& membership) {
+  return thing.bytes == 0 || membership.disks().fits(worker, bytes_on(thing, worker), need);
+}
+
 Cost cost_of(const Thing& thing, WorkerNumber worker, const DiskLedger& disks) {
   if (thing.bytes == 0) return {thing.reluctance(worker), 0};
   return {thing.reluctance(worker),
-          max(0.0, static_cast<double>(thing.bytes) - disks.room(worker, Need::kNew))};
+          max(0.0, static_cast<double>(bytes_on(thing, worker)) - disks.room(worker, Need::kNew))};
 }
 
 // Draws among the partners that cost nothing, in proportion to their sizes.
@@ -33,7 +41,8 @@ WorkerNumber draw_partner(const Thing& thing, const CopySet& set, const Membersh
 }
 
 // Goes round the ring, from the first holder or else from the lot, to the worker that costs least.
-WorkerNumber find_cheapest(const Thing& thing, const CopySet& set, const Membership& membership) {
+WorkerNumber find_cheapest(const Thing& thing, const CopySet& set, Need need,
+                           const Membership& membership) {
   const Ring& ring = membership.ring();
   const size_t start = ring.place_of(set.size() > 0 ? lot_of(set[0]) : thing.lot);
   WorkerNumber cheapest = kNoWorker;
@@ -41,11 +50,34 @@ WorkerNumber find_cheapest(const Thing& thing, const CopySet& set, const Members
   for (size_t place = start; place < start + ring.size() && least != Cost{}; ++place) {
     if (!membership.adds_a_copy(set, ring[place])) continue;
     const Cost cost = cost_of(thing, ring[place], membership.disks());
-    if (cost >= least) continue;
+    if (cost >= least || !fits(thing, ring[place], need, membership)) continue;
     cheapest = ring[place];
     least = cost;
   }
   return cheapest;
+}
+
+WorkerNumber choose(const Thing& thing, const CopySet& set, Need need,
+                    const Membership& membership) {
+  WorkerNumber next = draw_partner(thing, set, membership);
+  if (next == kNoWorker) next = find_cheapest(thing, set, std::min(need, Need::kJob), membership);
+  if (next == kNoWorker && need == Need::kVital) next = find_cheapest(thing, set, need, membership);
+  return next;
+}
+
+void ask_for_room(const Thing& thing, const CopySet& set, const Membership& membership) {
+  DiskLedger& disks = membership.disks();
+  const std::vector<WorkerNumber>& writable = membership.writable();
+  const auto is_apart = [&](WorkerNumber one) { return membership.adds_a_copy(set, one); };
+  if (std::ranges::none_of(writable, is_apart)) return;
+  disks.want(thing.bytes * writable.size());
+  const auto could_take_it = [&](WorkerNumber one) {
+    return !is_apart(one) && !set.contains(one) && fits(thing, one, thing.need, membership);
+  };
+  if (thing.is_stored || std::ranges::none_of(writable, could_take_it)) return;
+  for (const WorkerNumber worker : writable) {
+    if (is_apart(worker)) disks.note_refusal(worker, bytes_on(thing, worker));
+  }
 }
 
 }  // namespace
@@ -69,12 +101,19 @@ CopySet wanted_holders(const Thing& thing, std::span<const WorkerNumber> incumbe
            (membership.is_briefly_down(worker) && thing.is_on(worker) &&
             !membership.has_a_store() && std::ranges::none_of(incumbents, is_a_source));
   });
+  const auto has_notice = [&](WorkerNumber one) {
+    return membership.is_up(one) && membership[one].has_notice;
+  };
+  const bool is_last = thing.need >= Need::kRepair && !thing.is_stored &&
+                       std::ranges::any_of(incumbents, has_notice) &&
+                       std::ranges::none_of(incumbents, will_keep_it);
   while (set.size() < thing.copies) {
-    WorkerNumber next = draw_partner(thing, set, membership);
-    if (next == kNoWorker) next = find_cheapest(thing, set, membership);
-    if (next == kNoWorker) break;
-    if (thing.bytes > 0 && !membership.disks().fits(next, thing.bytes, thing.need)) {
-      if (thing.need != Need::kNew) membership.disks().want(thing.bytes * membership.ring().size());
+    Need need = thing.need;
+    // The second copy of one thing must not take the room of another's only one.
+    if (is_last) need = set.size() == 0 ? Need::kVital : Need::kNew;
+    const WorkerNumber next = choose(thing, set, need, membership);
+    if (next == kNoWorker) {
+      if (thing.bytes > 0 && need != Need::kNew) ask_for_room(thing, set, membership);
       break;
     }
     set.push_back(next);

@@ -22,12 +22,19 @@ struct Thing {
   // For a choice that is made again and again, and should outlast other workers' coming and going.
   // The shares are then less even.
   bool is_steady = false;
+  // What a worker must fetch beside the thing, in order to hold it.
+  std::function<uint64_t(WorkerNumber)> bytes_beside = nullptr;
+  bool is_stored = false;  // If so, no worker's copy is its last.
 };
 
 // Returns the first of the `incumbents` that have the thing or can take it, and then new holders,
 // until they make its copies. New ones are partners of the first (ring.h), unless another worker
 // has more of the room that they lack. The result is short if the farm has too few workers or too
 // little room, and in that case old images are asked to make way. The caller promises the room.
+//
+// What only workers with notice have gets one new holder whatever the room. If a repair has room
+// only in a failure domain that has a copy, the other domains' workers are noted as out of room.
+// From the membership's next review those domains do not count, so the repair is then made.
 CopySet wanted_holders(const Thing& thing, std::span<const WorkerNumber> incumbents,
                        const Membership& membership);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/schedule/job_fit.h"
+
 namespace ferry {
 
 void Drainer::change(const pb::WorkerChange& change, const Reply& reply) {
@@ -49,6 +51,12 @@ void Drainer::check_can_drain(WorkerNumber worker) const {
         "add a worker first",
         name);
   }
+  if (const Job* job = job_that_needs(goes)) {
+    throw RefusedForNow(
+        "without {}, no worker would have the memory for the shot or the scene of job {}; add one "
+        "that has, or wait for the job",
+        name, job->record().number());
+  }
   uint64_t memory = 0;
   for (const WorkerNumber other : membership_.writable())
     memory += goes(other) ? 0 : membership_[other].budget().scene;
@@ -62,6 +70,24 @@ void Drainer::check_can_drain(WorkerNumber worker) const {
   }
 }
 
+// Returns an unfinished job that only workers that are to go can load, if there is one.
+const Job* Drainer::job_that_needs(const std::function<bool(WorkerNumber)>& goes) const {
+  std::vector<WorkerNumber> going;
+  std::vector<WorkerNumber> staying;
+  for (const WorkerNumber worker : membership_.up()) {
+    if (!membership_[worker].can_inherit()) continue;
+    std::vector<WorkerNumber>& side = goes(worker) ? going : staying;
+    side.push_back(worker);
+  }
+  for (const auto& [number, job] : board_.open_jobs()) {
+    if (!job->has_ended() && job->needs_tracing() &&
+        can_any_load(job->record(), &job->scene(), going, membership_) &&
+        !can_any_load(job->record(), &job->scene(), staying, membership_))
+      return job;
+  }
+  return nullptr;
+}
+
 void Drainer::review() {
   // The regions of a scene of another version are strays, in case the farm goes back.
   blobs_.review(std::ranges::any_of(library_.scenes(), [](const auto& entry) {
@@ -72,6 +98,8 @@ void Drainer::review() {
   if (membership_revision_ == membership_.revision() && now - last_review_ < kUpkeepPeriod) return;
   membership_revision_ = membership_.revision();
   last_review_ = now;
+  const auto drains = [&](WorkerNumber one) { return membership_[one].record.draining(); };
+  membership_.set_needs_the_draining(job_that_needs(drains) != nullptr);
   for (const WorkerNumber worker : membership_.leaving())
     membership_.set_needed_for(worker, need_for(worker));
   forget_one_of_the_dead();

@@ -127,6 +127,13 @@ CopySet FilmLedger::choose_keepers(uint32_t place, bool wait_for_the_absent) con
       return degree == 0 ? 0 : degree + 0.1 * static_cast<double>(rank);
     };
   }
+  if (!allowance_.is_unlimited()) {
+    // A disk that lacks room is worse than a worker that is relieved, and better than one shunned.
+    thing.reluctance = [this, &tile, otherwise = thing.reluctance](WorkerNumber worker) {
+      const double excess = excess_on(tile, worker);
+      return otherwise(worker) + (excess > 0 ? 1.5 + excess / 2 : 0);
+    };
+  }
   boost::container::small_vector<WorkerNumber, 8> incumbents(tile.keepers.begin(),
                                                              tile.keepers.end());
   auto copies = tile.copies;
@@ -143,7 +150,35 @@ CopySet FilmLedger::choose_keepers(uint32_t place, bool wait_for_the_absent) con
   return wanted_holders(thing, {incumbents.data(), incumbents.size()}, membership_);
 }
 
-bool FilmLedger::mend(bool wait_for_the_absent, uint64_t state_bytes) {
+// A tile stays where it has a state, since to move it would take more room.
+double FilmLedger::excess_on(const Tile& tile, WorkerNumber worker) const {
+  const double excess = allowance_.excess(worker);
+  return excess > 0 && std::ranges::count(tile.copies, worker, &Copy::worker) == 0 ? excess : 0;
+}
+
+// A keeper has two states of a tile while that is traced.
+void FilmLedger::take_allowance(const Tile& tile) {
+  if (allowance_.is_unlimited()) return;
+  for (const WorkerNumber keeper : tile.keepers)
+    allowance_.take(keeper, std::ranges::count(tile.copies, keeper, &Copy::worker) > 0 ? 1 : 2);
+}
+
+uint64_t FilmLedger::count_missing_copies() const {
+  const uint32_t wanted = membership_.wanted_copies();
+  uint64_t missing = 0;
+  boost::container::small_vector<WorkerNumber, 4> workers;
+  for (uint32_t index = 0; index < tiles_.size(); ++index) {
+    if (is_stored(index)) continue;
+    workers.clear();
+    for (const Copy& copy : tiles_[index].copies) workers.push_back(copy.worker);
+    missing +=
+        wanted - min(wanted, membership_.staying_copies_among({workers.data(), workers.size()}));
+  }
+  return missing;
+}
+
+bool FilmLedger::mend(bool wait_for_the_absent, uint64_t state_bytes, TileAllowance allowance) {
+  allowance_ = std::move(allowance);
   state_bytes_ = state_bytes;
   lacks_keepers_ = false;
   bool changed = false;
@@ -151,12 +186,16 @@ bool FilmLedger::mend(bool wait_for_the_absent, uint64_t state_bytes) {
     Tile& tile = tiles_[patches_.order()[place]];
     if (is_stored(patches_.order()[place])) continue;
     const auto is_fit = [&](WorkerNumber worker) {
-      return membership_.standing(worker) == Standing::kWorking && !shunned_.contains(worker);
+      return membership_.standing(worker) == Standing::kWorking && !shunned_.contains(worker) &&
+             excess_on(tile, worker) == 0;
     };
     if (membership_.independent(tile.keepers, CopySet::kMost, is_fit) == tile.keepers &&
-        tile.keepers.size() == membership_.wanted_copies())
+        tile.keepers.size() == membership_.wanted_copies()) {
+      take_allowance(tile);
       continue;
+    }
     const CopySet before = std::exchange(tile.keepers, choose_keepers(place, wait_for_the_absent));
+    take_allowance(tile);
     lacks_keepers_ |= tile.keepers.size() < membership_.wanted_copies();
     if (tile.keepers == before) continue;
     changed = true;

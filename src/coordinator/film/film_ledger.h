@@ -6,6 +6,7 @@
 #include "coordinator/film/patches.h"
 #include "coordinator/film/steal_targets.h"
 #include "coordinator/film/stored_image.h"
+#include "coordinator/film/tile_allowance.h"
 #include "coordinator/membership/membership.h"
 
 namespace ferry {
@@ -38,9 +39,11 @@ class FilmLedger {
   Patches& patches() { return patches_; }
   const Patches& patches() const { return patches_; }
   // Replaces keepers that cannot serve, preferring workers that already have the tile. Returns true
-  // if any keeper changed. A job that has ended has no room set aside, and gives its `state_bytes`:
-  // a state that there is no room to copy then gets no new keeper.
-  bool mend(bool wait_for_the_absent, uint64_t state_bytes = 0);
+  // if any keeper changed. A job that is not traced gives its `state_bytes`: a state that there is
+  // no room to copy then gets no new keeper. One that is traced gives its `allowance`.
+  bool mend(bool wait_for_the_absent, uint64_t state_bytes = 0, TileAllowance allowance = {});
+  // How many copies the tiles lack on staying workers, if a state of any count is taken for one.
+  uint64_t count_missing_copies() const;
   // Whether the last `mend` left some tile short.
   bool lacks_keepers() const { return lacks_keepers_; }
   // For a job that has ended. Where a tile has its copies, their holders become its keepers,
@@ -137,6 +140,8 @@ class FilmLedger {
   uint32_t best_count(const Tile& tile) const;
   CopySet choose_keepers(uint32_t place, bool wait_for_the_absent) const;
   void promise_room(const Tile& tile);
+  double excess_on(const Tile& tile, WorkerNumber worker) const;
+  void take_allowance(const Tile& tile);
   // The best state that `worker` should fetch.
   Copy source_for(WorkerNumber worker, uint32_t tile) const;
   bool is_at_rest(uint32_t tile) const;
@@ -158,6 +163,7 @@ class FilmLedger {
   std::map<uint32_t, Address> inherited_packs_;  // For the tiles that inherit from the store.
   std::set<WorkerNumber> shunned_;
   uint64_t state_bytes_ = 0;
+  TileAllowance allowance_;                        // During `mend`.
   DiskLedger::Promise room_{membership_.disks()};  // For the states that keepers have yet to fetch.
   bool lacks_keepers_ = false;
   std::vector<uint32_t> recorded_;

@@ -247,10 +247,7 @@ bool Job::review_keepers() {
   // A worker that has joined gets a patch. When one leaves, only its own tiles move.
   if (tracing_ && !std::ranges::includes(dealt_to_, membership_.homes())) {
     if (!was_ever_dealt()) dealt_at_ = now;
-    // A job is admitted by the room of all the disks together, so a few may lack theirs.
-    left_out_ = context_.disks.cramped_by(2 * record_.film_bytes() * membership_.most_copies(),
-                                          membership_.writable());
-    left_out_.merge(film_->too_slow_to_help());
+    left_out_ = film_->too_slow_to_help();
     film_->deal();
     changed = true;
   }
@@ -262,8 +259,10 @@ bool Job::review_keepers() {
   changed |= film_->shun(std::move(shunned));
   if (changed) next_mending_ = now;
   if (now >= next_mending_ && (tracing_ || film_->is_started())) {
-    const uint64_t state_bytes = has_ended() ? record_.film_bytes() / max(record_.tiles(), 1U) : 0;
-    changed |= film_->mend(!tracing_ && !has_arrears(), state_bytes);
+    const uint64_t state_bytes = tracing_ ? 0 : record_.film_bytes() / max(record_.tiles(), 1U);
+    changed |=
+        film_->mend(!tracing_ && !has_arrears(), state_bytes,
+                    tracing_ ? TileAllowance(membership_, record_, room_.share) : TileAllowance());
     next_mending_ = film_->lacks_keepers() ? now + kRepairDelay : Instant::max();
   }
   return changed;
@@ -450,7 +449,8 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_unfetchable(why_unfetchable());
   const bool is_spoilt = record_.ending() == pb::JobRecord::DONE && !info.unfetchable().empty();
   info.set_reason(is_spoilt ? info.unfetchable() : reason());
-  info.set_stalled(needs_tracing() && !is_paused() && stalls_.is_in_trouble());
+  info.set_stalled(needs_tracing() && !is_paused() &&
+                   (stalls_.is_in_trouble() || room_.is_too_large));
   info.set_progress(record_.progress());
   info.set_bad_input(record_.bad_input());
   switch (record_.ending()) {

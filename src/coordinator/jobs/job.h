@@ -25,6 +25,14 @@ class Job {
     double end = 0;
   };
 
+  // What JobRoom has decided, for a job that needs tracing.
+  struct Room {
+    double share = 0;               // Of the room for jobs on each disk, or zero if it has none.
+    std::string lack;               // Why it has none, if it would otherwise be traced.
+    bool is_too_large = false;      // For these workers, whatever makes way. So it holds no room.
+    bool yields_its_scene = false;  // That may be left to the store, for an earlier job's sake.
+  };
+
   static constexpr const char* kPrefix = "jobs/";
   static std::string record_key(uint32_t number) {
     return fmt::format("{}{:010}", kPrefix, number);
@@ -73,6 +81,7 @@ class Job {
   // may have. Such a job expires as soon as it may, or that drain might never end.
   bool holds_up_a_drain() const;
 
+  bool is_for_the_store() const;
   // Whether the store has its finished image.
   bool is_stored() const;
   void doubt_pack(const std::string& key);
@@ -97,6 +106,10 @@ class Job {
   uint64_t paths_awaited() const;
   // Returns why the job cannot be traced whatever its place in line, or an empty string.
   std::string obstacle() const;
+  // Whether it or its scene has lost blobs, which a push or a submit would bring back.
+  bool awaits_a_client() const {
+    return (scene_.is_readable() && scene_.is_missing_blobs()) || lacks_a_blob();
+  }
   // Whether the farm's kernel is the job's, and so may add samples to it.
   bool is_of_this_version() const;
   // Whether its tiles can be developed. If not, `shot` has only their number and their samples.
@@ -138,6 +151,8 @@ class Job {
   const Shot& shot() const { return *shot_; }  // The bare shot, which has no lights.
   const HeldScene& scene() const { return scene_; }
   const FilmLedger& film() const { return *film_; }
+  const Room& room() const { return room_; }
+  void set_room(Room room) { room_ = std::move(room); }
   StallWatch& stalls() { return stalls_; }
   const Effort& effort() const { return accounts_.effort(); }
   Effort take_unpaid_effort() { return accounts_.take_unpaid_effort(); }
@@ -163,7 +178,6 @@ class Job {
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
   bool has_lost_tiles() const;
-  bool is_for_the_store() const;
   void review_stored_image();
   bool may_have_more(WorkerNumber worker) const;
   bool review_keepers();
@@ -211,6 +225,7 @@ class Job {
   bool lacks_final_states_ = false;
   std::string waiting_for_ = kNotYetPlaced;
   std::optional<Estimate> estimate_;
+  Room room_;
   JobAccounts accounts_{membership_};
   IncidentLog incidents_{context_, membership_};
   StallWatch stalls_{context_.runtime, membership_};
@@ -220,7 +235,7 @@ class Job {
   std::vector<BlobId> endangered_;  // As in JobPlan.
 
   std::vector<WorkerNumber> dealt_to_;
-  std::set<WorkerNumber> left_out_;  // They lacked room or speed for its tiles at the last dealing.
+  std::set<WorkerNumber> left_out_;  // They lacked the speed for its tiles at the last dealing.
   Instant dealt_at_;                 // When its tiles were first dealt.
   uint64_t membership_revision_ = 0;
   Instant next_mending_;  // It is Instant::max() while no keeper needs to be replaced.

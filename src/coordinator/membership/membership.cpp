@@ -214,8 +214,9 @@ bool Membership::judge_all() {
            (!member.has_notice && !member.said_goodbye &&
             is_briefly_down(static_cast<WorkerNumber>(member.record.number())));
   });
-  farm.spares_the_draining =
-      has_drains && can_spare([&](WorkerNumber one) { return members_[one].record.draining(); });
+  farm.spares_the_draining = has_drains && !needs_the_draining_ && can_spare([&](WorkerNumber one) {
+                               return members_[one].record.draining();
+                             });
   // To relieve most of the farm would only overload the rest.
   farm.spares_the_crashing = 2 * crashing <= numbers_.size();
   bool has_changed = false;
@@ -237,6 +238,7 @@ void Membership::review() {
   detector_.review();
   review_speeds();
   bool has_changed = judge_all() || live_workers_changed_;
+  has_changed |= context_.disks.review_refusals();
   live_workers_changed_ = false;
   review_absences();
   if (has_changed) list_by_standing();
@@ -273,6 +275,7 @@ void Membership::list_by_standing() {
   writable_ = those(Standing::kRelieved, Standing::kWorking);
   homes_ = those(Standing::kWorking, Standing::kWorking);
   if (homes_.empty()) homes_ = writable_;
+  context_.disks.set_writers(writable_);
   list_domains();
   const auto size_of = [&](WorkerNumber worker) {
     return static_cast<double>(members_[worker].record.memory()) + 1;
@@ -287,7 +290,9 @@ void Membership::list_domains() {
     traits_[worker].domain =
         domains.emplace(members_[worker].record.domain(), worker).first->second;
   std::set<uint32_t> writing;
-  for (const WorkerNumber worker : writable_) writing.insert(traits_[worker].domain);
+  for (const WorkerNumber worker : writable_) {
+    if (!context_.disks.is_out_of_room(worker)) writing.insert(traits_[worker].domain);
+  }
   domains_ = min<size_t>(writing.size(), CopySet::kMost);
   knows_domains_ = std::ranges::any_of(numbers_, [&](const auto& entry) {
     return traits_[entry.second].domain != traits_[numbers_.begin()->second].domain;
@@ -371,6 +376,11 @@ void Membership::require_writers() const {
   if (can_take_new_data()) return;
   constexpr const char* kTooFew = "too few workers are up that can write to their disks";
   if (!has_enough_writers()) throw RefusedForNow("{}", kTooFew);
+  if (spans_domains(writable_)) {
+    throw RefusedForNow(
+        "{}: only one failure domain has room; free some in another, or add a worker there",
+        kTooFew);
+  }
   throw RefusedForNow(
       "{}: all are in the failure domain {}; start one in another, or `ferry forget` those that "
       "have left",

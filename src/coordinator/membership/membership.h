@@ -39,6 +39,8 @@ class Membership {
   void set_needed_for(WorkerNumber worker, std::string need);
   // The geometry of the largest scene.
   void set_needed_memory(uint64_t bytes) { needed_memory_ = bytes; }
+  // Whether some job fits only workers that are draining, which then go on working.
+  void set_needs_the_draining(bool needs) { needs_the_draining_ = needs; }
   // Names the workers that get nowhere with some job, and says why.
   void set_hindered(const std::map<WorkerNumber, std::string>& workers);
 
@@ -118,7 +120,7 @@ class Membership {
   // The lowest number of a worker in its failure domain.
   uint32_t domain_number(WorkerNumber worker) const { return traits_[worker].domain; }
   bool spans_domains(std::span<const WorkerNumber> workers) const;
-  // Whether copies on these two count as two: they differ in domain, if more than one can write.
+  // Whether copies on these two count as two: they differ in domain, if more than one has room.
   bool are_apart(WorkerNumber a, WorkerNumber b) const {
     return a != b && (domains_ < 2 || traits_[a].domain != traits_[b].domain);
   }
@@ -188,6 +190,7 @@ class Membership {
   std::vector<WorkerNumber> homes_;
   Speeds speeds_;
   uint64_t needed_memory_ = 0;
+  bool needs_the_draining_ = false;
   Instant next_speed_review_;
   uint32_t copies_ = 2;
   Instant last_not_alone_;

@@ -49,6 +49,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       last_save_(context.runtime.now()),
       first_revision_(first_revision),
       revision_(context.plan.stamp_urgent()) {
+  copies_.common().set_blobs(record_);
   if (first_revision == 0) hold_unread_blobs();
   spares_textures_ = pages_on_demand_ = record_.is_stored();
   if (record_.format() != kRecordFormat) set_unreadable();
@@ -78,6 +79,7 @@ void HeldScene::set_unreadable() {
   hold_unread_blobs();
   unread_blobs_.reset();
   for (const auto& entry : membership_.known()) copies_.forget_worker(entry.second);
+  copies_.common().forget_holders();
   revision_ = context_.plan.stamp_urgent();
   context_.runtime.warn("{}", describe_loss());
 }
@@ -90,6 +92,7 @@ void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
   if (is_shelved() && report.ByteSizeLong() > 0) return;
   copies_.hear(worker, {report.whole_regions().begin(), report.whole_regions().end()},
                report.is_listing() || !is_readable_);
+  copies_.common().hear(worker, report.has_common_blobs());
   if (report.has_common_blobs() == with_common_.contains(worker)) return;
   if (report.has_common_blobs()) {
     with_common_.insert(worker);
@@ -102,6 +105,7 @@ void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
 void HeldScene::forget_worker(WorkerNumber worker) {
   hear(worker, pb::SceneReport());
   copies_.forget_worker(worker);
+  copies_.common().forget_worker(worker);
   balancer_.forget_worker(worker);
 }
 
@@ -167,6 +171,7 @@ size_t HeldScene::review_copies() {
   if (is_whole()) last_whole_ = context_.runtime.now();
   if (!lacks_only_reports()) last_reported_ = context_.runtime.now();
   size_t work = survey();
+  copies_.set_stored(is_stored());
   if (is_repaired()) work += copies_.mend(kMendingPerReview);
   work += survey();
   note_forgotten_holders();
@@ -181,6 +186,14 @@ size_t HeldScene::review_copies() {
     context_.history.write(record_to_save());
   }
   return work;
+}
+
+size_t HeldScene::review_common_blobs(const BlobDirectory& directory) {
+  if (is_shelved()) return 0;
+  // The holders of its regions make the copies that it needs, if it has any.
+  const bool is_short = (!is_readable_ || record_.regions() == 0) &&
+                        staying_common_copies_ < membership_.wanted_copies();
+  return copies_.common().review(directory, is_short ? Need::kRepair : Need::kNew);
 }
 
 size_t HeldScene::find_lost_regions(const BlobDirectory& directory) {
@@ -230,8 +243,9 @@ size_t HeldScene::review_shares() {
   }
   Placement placement = copies_.placement();
   const uint64_t sharers = hash_of_sharers(membership_);
-  const size_t moves =
-      sharers == sharers_ ? 0 : level_shares(placement, copies_.sizes(), membership_);
+  const size_t moves = sharers == sharers_
+                           ? 0
+                           : level_shares(placement, copies_.sizes(), membership_, copies_.terms());
   sharers_ = moves == 0 ? sharers : 0;
   if (moves == 0) {
     shared_at_revision_ = membership_.revision();
@@ -510,7 +524,8 @@ pb::ScenePlan HeldScene::plan_for(WorkerNumber worker) const {
   *plan.mutable_index() = record_.index();
   *plan.mutable_images() = record_.images();
   plan.set_is_too_large(is_too_large_for(worker));
-  plan.set_repair(is_repaired());
+  plan.set_repair(is_repaired() && ((is_readable_ && copies_.may_fetch(worker)) ||
+                                    copies_.common().given_at(worker) != 0));
   plan.set_pages_on_demand(pages_on_demand_);
   plan.set_whole_textures(pack_ids(whole_textures_));
   const std::span<const uint32_t> regions = copies_.regions_of(worker);

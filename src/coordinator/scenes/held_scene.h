@@ -41,6 +41,8 @@ class HeldScene {
   // A worker reports only the regions that it is to hold. So this gives each lost region to any
   // other worker that has it, such as one that was forgotten. It returns how many it looked at.
   size_t find_lost_regions(const BlobDirectory& directory);
+  // Gives the index and images to the workers that have room. Returns how many it looked at.
+  size_t review_common_blobs(const BlobDirectory& directory);
   bool is_traced() const { return traced_; }
 
   // Replaces holders that are down without the usual wait, because a client is here with the blobs.
@@ -81,6 +83,8 @@ class HeldScene {
   const std::set<uint32_t>& pins() const { return pins_; }
   bool is_pinned() const { return !pins_.empty(); }
   bool knows_its_blobs() const { return footprint_.has_value() || !is_readable_; }
+  // Whether its index alone would pass the worker's budget.
+  bool is_too_large_for(WorkerNumber worker) const;
   // The largest fraction of any worker's scene memory that this scene needs.
   double fullness();
   // The same without replicas, as of the last `fullness`. It is empty until the index has been
@@ -127,6 +131,7 @@ class HeldScene {
   void deal(const Placement& placement);
   // How many workers serve some region, or are to take one from the store.
   size_t count_first_holders() const;
+  bool lacks_fetchers() const { return copies_.lacks_fetchers(); }
   // Why it cannot be taken off the shelf, for people.
   void set_holdup(std::string why) { holdup_ = std::move(why); }
   // What a job waits for while the scene is not whole, and lacks no blob.
@@ -168,7 +173,6 @@ class HeldScene {
   void publish_servers();
   void save();
   pb::ScenePlan plan_for(WorkerNumber worker) const;
-  bool is_too_large_for(WorkerNumber worker) const;
 
   LeaderContext& context_;
   const Membership& membership_;

@@ -92,7 +92,10 @@ bool add_able_holder(Holders& holders, const Thing& region, const Membership& me
   };
   if (holders.size() >= most_holders(membership) || std::ranges::any_of(holders, is_able))
     return false;
-  Thing copy{.lot = region.lot, .bytes = region.bytes, .need = Need::kNew};
+  Thing copy{.lot = region.lot,
+             .bytes = region.bytes,
+             .need = Need::kNew,
+             .bytes_beside = region.bytes_beside};
   copy.reluctance = [&](WorkerNumber worker) {
     return membership.is_relieved(worker) ? std::numeric_limits<double>::infinity() : 0;
   };
@@ -120,10 +123,10 @@ bool has_absent_workers(const Membership& membership) {
 }
 
 DiskLedger::Shortage shortage_of(const std::map<WorkerNumber, Burden>& burdens,
-                                 const Membership& membership) {
+                                 const Membership& membership, Need need) {
   std::map<WorkerNumber, uint64_t> bytes;
   for (const auto& [worker, burden] : burdens) bytes[worker] = burden.disk;
-  return membership.disks().shortage_of(bytes);
+  return membership.disks().shortage_of(bytes, need);
 }
 
 std::string describe_shortage(const Burden& burden, uint64_t all_memory,
@@ -146,7 +149,7 @@ std::string describe_shortage(const Burden& burden, uint64_t all_memory,
 
 }  // namespace
 
-Placement place_regions(const SceneIndex& scene, const Membership& membership) {
+Placement place_regions(const SceneIndex& scene, const Membership& membership, Need need) {
   if (scene.regions().size() > kMaxPlacedRegions) {
     throw BadInput(
         "the scene has {} regions, and a farm places {} at most; bake it with a larger "
@@ -160,7 +163,7 @@ Placement place_regions(const SceneIndex& scene, const Membership& membership) {
   double all = 0;
   for (size_t region = 0; region < scene.regions().size(); ++region) all += bytes_of_region(region);
   const std::vector<double> shares =
-      fair_shares(membership, scene.geometry_bytes() + scene.texture_bytes());
+      fair_shares(membership, scene.geometry_bytes() + scene.texture_bytes(), {}, need);
   std::map<WorkerNumber, double> quotas;
   for (size_t place = 0; place < shares.size(); ++place) {
     if (shares[place] > 0) quotas[membership.writable()[place]] = shares[place] * all;
@@ -260,7 +263,7 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
       throw BadInput("{}", shortage);
     }
   }
-  const DiskLedger::Shortage fullest = shortage_of(burdens, membership);
+  const DiskLedger::Shortage fullest = shortage_of(burdens, membership, Need::kNew);
   if (fullest.lacking == 0) return;
   const uint64_t free = membership.disks()[fullest.worker].free;
   const std::string why = fmt::format(
@@ -286,13 +289,14 @@ bool has_memory_for(const std::map<WorkerNumber, Burden>& burdens, const Members
   });
 }
 
-bool has_disk_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership) {
-  return shortage_of(burdens, membership).lacking == 0;
+bool has_disk_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership,
+                  Need need) {
+  return shortage_of(burdens, membership, need).lacking == 0;
 }
 
 bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
                   const Membership& membership, bool wait_for_the_absent,
-                  const std::function<bool(WorkerNumber)>& is_whole) {
+                  const std::function<bool(WorkerNumber)>& is_whole, const RegionTerms& terms) {
   const Holders before = holders;
   const auto is_forgotten = [&](WorkerNumber worker) {
     return membership[worker].record.forgotten();
@@ -307,9 +311,11 @@ bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
   const Thing thing{.copies = membership.wanted_copies(),
                     .lot = lot_of(region),
                     .bytes = region_bytes,
-                    .need = has_a_source ? Need::kRepair : Need::kVital,
+                    .need = has_a_source || terms.is_stored ? Need::kRepair : Need::kVital,
                     .is_on = is_whole,
-                    .awaits_the_absent = wait_for_the_absent};
+                    .awaits_the_absent = wait_for_the_absent,
+                    .bytes_beside = terms.bytes_beside,
+                    .is_stored = terms.is_stored};
   if (has_a_source && add_able_holder(holders, thing, membership)) return true;
 
   const auto is_good = [&](WorkerNumber one) {

@@ -11,6 +11,12 @@ namespace ferry {
 using Holders = std::vector<WorkerNumber>;
 using Placement = std::vector<Holders>;
 
+// What goes for all the regions of one scene. Both are as in Thing.
+struct RegionTerms {
+  std::function<uint64_t(WorkerNumber)> bytes_beside = [](WorkerNumber) { return uint64_t{0}; };
+  bool is_stored = false;
+};
+
 // Every copy may be moving at once.
 inline size_t most_holders(const Membership& membership) {
   return size_t{2} * membership.most_copies();
@@ -20,7 +26,8 @@ inline constexpr size_t kMaxPlacedRegions = 100'000;
 
 // Gives each worker a run of the dealing order, in proportion to its size. The other copies of a
 // worker's regions are spread over its partners.
-Placement place_regions(const SceneIndex& scene, const Membership& membership);
+Placement place_regions(const SceneIndex& scene, const Membership& membership,
+                        Need need = Need::kNew);
 
 // The disk that a copy of each region takes, with the assets whose home it is.
 std::vector<uint64_t> region_sizes(const SceneIndex& scene, bool with_textures = true);
@@ -49,13 +56,14 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
 bool has_capacity(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
 // These judge the workers' memory alone, and their disks alone.
 bool has_memory_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
-bool has_disk_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership);
+bool has_disk_for(const std::map<WorkerNumber, Burden>& burdens, const Membership& membership,
+                  Need need = Need::kNew);
 
 // Adds stand-ins for holders that are lost or leaving, and drops those that are no longer needed.
 // `is_whole` says whether a worker has all of the region. Returns true if anything changed.
 bool mend_holders(Holders& holders, uint32_t region, uint64_t region_bytes,
                   const Membership& membership, bool wait_for_the_absent,
-                  const std::function<bool(WorkerNumber)>& is_whole);
+                  const std::function<bool(WorkerNumber)>& is_whole, const RegionTerms& terms = {});
 
 void encode_placement(const Placement& placement, pb::SceneRecord& record);
 Placement decode_placement(const pb::SceneRecord& record);

@@ -183,9 +183,11 @@ const Placement& PlacementChoice::best_that_fits(const Membership& membership) c
   return fresh_;
 }
 
-const Placement& PlacementChoice::best_for_the_disks(const Membership& membership) const {
+const Placement& PlacementChoice::best_for_the_disks(const Membership& membership,
+                                                     Need need) const {
   if (has_capacity(sticky_burdens_, membership)) return sticky_;
-  return has_capacity(fresh_burdens_, membership) || !has_disk_for(sticky_burdens_, membership)
+  return has_capacity(fresh_burdens_, membership) ||
+                 !has_disk_for(sticky_burdens_, membership, need)
              ? fresh_
              : sticky_;
 }

@@ -52,9 +52,10 @@ class PlacementChoice {
   const Placement& best_that_fits(const Membership& membership) const;
 
   // The same for a scene that must be traced however short memory is. It must fit the disks.
-  const Placement& best_for_the_disks(const Membership& membership) const;
-  bool fits_the_disks(const Membership& membership) const {
-    return has_disk_for(sticky_burdens_, membership) || has_disk_for(fresh_burdens_, membership);
+  const Placement& best_for_the_disks(const Membership& membership, Need need) const;
+  bool fits_the_disks(const Membership& membership, Need need) const {
+    return has_disk_for(sticky_burdens_, membership, need) ||
+           has_disk_for(fresh_burdens_, membership, need);
   }
 
  private:

@@ -41,6 +41,7 @@ RegionCopies::RegionCopies(LeaderContext& context, const Membership& membership,
     for (const WorkerNumber holder : placement_[region]) {
       std::vector<uint32_t>& planned = holding(holder).planned;
       if (planned.empty() || planned.back() != region) planned.push_back(region);
+      common_.set_holder(holder, true);
     }
     touch(region);
   }
@@ -81,7 +82,7 @@ std::span<const uint32_t> RegionCopies::reported_by(WorkerNumber worker) const {
 }
 
 uint64_t RegionCopies::revision_for(WorkerNumber worker) const {
-  return worker < holdings_.size() ? holdings_[worker].revision : 0;
+  return max(worker < holdings_.size() ? holdings_[worker].revision : 0, common_.given_at(worker));
 }
 
 void RegionCopies::touch(uint32_t region) {
@@ -93,8 +94,58 @@ void RegionCopies::set_known(WorkerNumber worker, bool is_known) {
   Holding& own = holding(worker);
   if (own.is_known == is_known) return;
   own.is_known = is_known;
+  if (is_known && own.stage == Return::kUnchecked) unchecked_.insert(worker);
   promise_room(worker);
   for (const uint32_t region : own.planned) touch(region);
+}
+
+void RegionCopies::forget_worker(WorkerNumber worker) {
+  set_known(worker, false);
+  unchecked_.erase(worker);
+  holding(worker).stage = regions_of(worker).empty() ? Return::kOver : Return::kUnchecked;
+}
+
+bool RegionCopies::may_fetch(WorkerNumber worker) const {
+  return !regions_of(worker).empty() && holdings_[worker].stage != Return::kUnchecked;
+}
+
+bool RegionCopies::lacks_fetchers() const {
+  const auto may_bring_it = [&](WorkerNumber one) {
+    return membership_.can_write(one) ? may_fetch(one) || !holdings_[one].is_known
+                                      : membership_.is_worth_awaiting(one);
+  };
+  return is_mended() && std::ranges::any_of(lost_, [&](uint32_t region) {
+           return std::ranges::none_of(placement_[region], may_bring_it);
+         });
+}
+
+void RegionCopies::check_returns() {
+  std::erase_if(unchecked_, [&](WorkerNumber worker) {
+    if (!membership_.can_write(worker)) return false;
+    Holding& own = holdings_[worker];
+    const bool lacks_some = !std::ranges::includes(own.whole, own.planned);
+    // Regions that no worker is known to have were not taken from it.
+    if (lacks_some && (terms_.is_stored || unreported_ > 0) && !lost_.empty() &&
+        context_.disks.room(worker, Need::kJob) < 0)
+      return false;
+    own.stage = lacks_some ? Return::kFetching : Return::kOver;
+    own.revision = context_.plan.stamp();
+    return true;
+  });
+}
+
+// A worker that has come back keeps its place only if the copy would be given room as a new one.
+void RegionCopies::drop_the_overdrawn(uint32_t region) {
+  if (servers_[region] == kNoWorker) return;
+  const Need need = is_short_[region] ? Need::kRepair : Need::kNew;
+  const auto is_overdrawn = [&](WorkerNumber worker) {
+    return holdings_[worker].stage != Return::kOver && membership_.can_write(worker) &&
+           bytes_lacking(worker, region) > 0 && context_.disks.room(worker, need) < 0;
+  };
+  if (std::ranges::none_of(placement_[region], is_overdrawn)) return;
+  Holders holders = placement_[region];
+  std::erase_if(holders, is_overdrawn);
+  if (!holders.empty()) place(region, holders);
 }
 
 void RegionCopies::hear(WorkerNumber worker, std::vector<uint32_t> whole, bool is_listing) {
@@ -106,7 +157,11 @@ void RegionCopies::hear(WorkerNumber worker, std::vector<uint32_t> whole, bool i
   std::ranges::set_symmetric_difference(whole, reported_by(worker), std::back_inserter(changed));
   for (const uint32_t region : changed) touch(region);
   holding(worker).whole = std::move(whole);
-  if (!changed.empty()) promise_room(worker);
+  if (changed.empty()) return;
+  promise_room(worker);
+  Holding& own = holdings_[worker];
+  if (own.stage == Return::kFetching && std::ranges::includes(own.whole, own.planned))
+    own.stage = Return::kOver;
 }
 
 void RegionCopies::notice_changed_workers() {
@@ -208,6 +263,7 @@ size_t RegionCopies::mend(size_t most_work) {
   for (; !unmended_.empty() && work < most_work; ++work) {
     if (mend(unmended_.take(), true)) work += membership_.size() / kWorkersWeighedPerUnit;
   }
+  if (unmended_.empty()) check_returns();
   return work;
 }
 
@@ -218,7 +274,9 @@ bool RegionCopies::replace_absent_holders() {
     if (!is_short_[region] || mend(region, false)) continue;
     const Thing thing{.copies = membership_.wanted_copies(),
                       .bytes = sizes_[region],
-                      .is_on = [&](WorkerNumber one) { return is_whole_on(one, region); }};
+                      .is_on = [&](WorkerNumber one) { return is_whole_on(one, region); },
+                      .bytes_beside = terms_.bytes_beside,
+                      .is_stored = terms_.is_stored};
     all_have_places &=
         wanted_holders(thing, placement_[region], membership_).size() == thing.copies;
   }
@@ -226,6 +284,7 @@ bool RegionCopies::replace_absent_holders() {
 }
 
 bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {
+  drop_the_overdrawn(region);
   Holders holders = placement_[region];
   for (const WorkerNumber holder : holders) {
     if (servers_[region] == kNoWorker && membership_[holder].record.forgotten())
@@ -235,7 +294,8 @@ bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {
   const auto is_whole = [&](WorkerNumber worker) {
     return is_whole_on(worker, region) || (!membership_.is_up(worker) && !holding(worker).is_known);
   };
-  if (!mend_holders(holders, region, sizes_[region], membership_, wait_for_the_absent, is_whole))
+  if (!mend_holders(holders, region, sizes_[region], membership_, wait_for_the_absent, is_whole,
+                    terms_))
     return false;
   place(region, holders);
   return true;
@@ -271,12 +331,14 @@ void RegionCopies::place(uint32_t region, const Holders& holders) {
     if (std::ranges::count(holders, worker) > 0) continue;
     if (std::erase(holding(worker).planned, region) > 0)
       room_.add(worker, -bytes_lacking(worker, region));
+    common_.set_holder(worker, !regions_of(worker).empty());
     holding(worker).revision = revision_;
   }
   for (const WorkerNumber worker : holders) {
     std::vector<uint32_t>& planned = holding(worker).planned;
     if (std::ranges::binary_search(planned, region)) continue;
     planned.insert(std::ranges::lower_bound(planned, region), region);
+    common_.set_holder(worker, true);
     room_.add(worker, bytes_lacking(worker, region));
     holding(worker).revision = revision_;
   }

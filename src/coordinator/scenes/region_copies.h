@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "coordinator/scenes/common_copies.h"
 #include "coordinator/scenes/placement.h"
 
 namespace ferry {
@@ -24,7 +25,17 @@ class RegionCopies {
   // Replaces the worker's last report with `whole`, the regions of which it has every blob.
   // A worker that `is_listing` has yet to look for them.
   void hear(WorkerNumber worker, std::vector<uint32_t> whole, bool is_listing = false);
-  void forget_worker(WorkerNumber worker) { set_known(worker, false); }
+  // The worker may come back with another disk. So it fetches nothing until it has reported, and
+  // the regions that it has no room for have been taken from it.
+  void forget_worker(WorkerNumber worker);
+  bool may_fetch(WorkerNumber worker) const;
+  CommonCopies& common() { return common_; }
+  const CommonCopies& common() const { return common_; }
+  // The store has all of the scene, so a region that no worker has must wait for room too.
+  void set_stored(bool is_stored) { terms_.is_stored = is_stored; }
+  const RegionTerms& terms() const { return terms_; }
+  // Whether some region has no server, and no holder that may fetch it or is worth waiting for.
+  bool lacks_fetchers() const;
   // Brings the servers and the counts below up to date. Returns how many regions it looked at.
   size_t survey();
   // Replaces lost holders and drops spare ones, for about `most_work` regions' worth of time. It
@@ -69,10 +80,13 @@ class RegionCopies {
   std::set<std::string> take_forgotten_holders() { return std::exchange(forgotten_holders_, {}); }
 
  private:
+  // How far a worker is with getting its regions back after a restart.
+  enum class Return : uint8_t { kOver, kUnchecked, kFetching };
   struct Holding {
     std::vector<uint32_t> planned;  // This and the next are sorted.
     std::vector<uint32_t> whole;
     bool is_known = false;
+    Return stage = Return::kOver;
     uint64_t revision = 0;
     uint64_t state_hash = 0;  // Membership::state_hash when the worker was last looked at.
   };
@@ -99,6 +113,8 @@ class RegionCopies {
   void remember_short_regions();
   void survey(uint32_t region, Holders& sound);
   bool mend(uint32_t region, bool wait_for_the_absent);
+  void check_returns();
+  void drop_the_overdrawn(uint32_t region);
   void place(uint32_t region, const Holders& holders);
 
   LeaderContext& context_;
@@ -107,6 +123,9 @@ class RegionCopies {
   std::vector<uint64_t> sizes_;
   std::vector<Holding> holdings_;  // By worker.
   DiskLedger::Promise room_{context_.disks};
+  CommonCopies common_{context_, membership_};
+  RegionTerms terms_{std::bind_front(&CommonCopies::unpromised_bytes, &common_)};
+  std::set<WorkerNumber> unchecked_;  // Those at that stage that have reported.
   Queue unsurveyed_;
   Queue unmended_;
   uint64_t membership_revision_ = 0;

@@ -120,6 +120,7 @@ void SceneLibrary::review() {
   for (auto& [id, scene] : scenes_) {
     if (scene.is_traced() || work < kRegionsPerTick) work += scene.review();
     if (work < kRegionsPerTick) work += scene.find_lost_regions(directory_);
+    if (work < kRegionsPerTick) work += scene.review_common_blobs(directory_);
   }
   size_t blobs = 0;
   for (auto& [id, scene] : scenes_) {

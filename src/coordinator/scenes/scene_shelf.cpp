@@ -26,6 +26,10 @@ void SceneShelf::review() {
     if (!scene.is_in_demand() || scene.is_whole() || !scene.record().is_stored() || !is_steady ||
         membership_.writable().empty() || now < dealings_[id].next_try)
       continue;
+    // The workers that are left have no room to take its lost regions one by one.
+    if (!scene.is_shelved() && scene.is_stored() && scene.time_since_whole() >= kRepairDelay &&
+        scene.lacks_fetchers())
+      shelve(scene);
     if (scene.is_shelved() || has_missed_many(scene)) begin_to_deal(scene);
   }
   if (now >= next_eviction_) make_room();
@@ -98,13 +102,18 @@ void SceneShelf::place(const std::shared_ptr<const SceneIndex>& index,
                        const std::shared_ptr<const BlobLocations>& locations,
                        const Reply& on_failure) {
   const std::string id = index->id().hex();
-  Placement fresh = place_regions(*index, membership_);
+  const Instant now = context_.runtime.now();
+  const Duration cramped_for = now - dealings_[id].cramped_since.value_or(now);
+  // Once others have had time to make way, the first job's scene takes the room of the later jobs.
+  Need need = Need::kNew;
+  if (id == context_.disks.awaited.scene && cramped_for >= kLeastSilence)
+    need = cramped_for < 2 * kRepairDelay ? Need::kRepair : Need::kJob;
+  Placement fresh = place_regions(*index, membership_, need);
   // One copy is enough to trace it. Repairs add others as far as there is room.
-  const std::optional<Instant> cramped_since = dealings_[id].cramped_since;
-  if (cramped_since && context_.runtime.now() - *cramped_since >= kRepairDelay) {
+  if (cramped_for >= kRepairDelay) {
     for (Holders& holders : fresh) holders.resize(1);
   }
-  const auto choose = [this, id](const Result<PlacementChoice>& choice) {
+  const auto choose = [this, id, need](const Result<PlacementChoice>& choice) {
     if (!choice.value) throw Failure("{}", choice.error);
     Dealing& dealing = dealings_[id];
     dealing.next_try = {};
@@ -112,9 +121,9 @@ void SceneShelf::place(const std::shared_ptr<const SceneIndex>& index,
     if (scene == library_.scenes().end() || scene->second.is_whole() ||
         choice.value->is_stale(membership_))
       return;
-    if (!choice.value->fits_the_disks(membership_)) {
+    if (!choice.value->fits_the_disks(membership_, need)) {
       if (!dealing.cramped_since) dealing.cramped_since = context_.runtime.now();
-      context_.disks.note_shortage();
+      context_.disks.note_starving();
       throw RefusedForNow(
           "the workers' disks have no room for it yet; add workers, or wait for other jobs");
     }
@@ -122,7 +131,7 @@ void SceneShelf::place(const std::shared_ptr<const SceneIndex>& index,
     context_.runtime.info("scene {} is dealt to {} workers",
                           LogField("scene", scene->second.record().name()),
                           membership_.writable().size());
-    scene->second.deal(choice.value->best_for_the_disks(membership_));
+    scene->second.deal(choice.value->best_for_the_disks(membership_, need));
     library_.note_shelving();
   };
   context_.runtime.offload(

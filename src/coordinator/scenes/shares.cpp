@@ -59,7 +59,8 @@ void promote(Holders& holders, WorkerNumber worker, size_t rank, const Thing& re
 }
 
 size_t level(Placement& placement, size_t rank, std::span<const double> shares,
-             std::span<const uint64_t> sizes, const Membership& membership) {
+             std::span<const uint64_t> sizes, const Membership& membership,
+             const RegionTerms& terms) {
   std::vector<Stake> stakes(membership.size());
   for (size_t i = 0; i < shares.size(); ++i)
     stakes[membership.writable()[i]].due = shares[i] * static_cast<double>(placement.size());
@@ -71,6 +72,10 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
 
   size_t moves = 0;
   DiskLedger::Promise room(membership.disks());
+  std::set<WorkerNumber> promised;
+  const auto bytes_beside = [&](WorkerNumber one) {
+    return promised.contains(one) ? 0 : terms.bytes_beside(one);
+  };
   for (const WorkerNumber taker : membership.writable()) {
     Stake& stake = stakes[taker];
     if (2 * static_cast<double>(stake.regions.size()) >= stake.due || membership.is_relieved(taker))
@@ -80,7 +85,7 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
       const auto is_up = [&](WorkerNumber worker) { return membership.is_up(worker); };
       return (rank == 0 ||
               is_partner_of(holders[place_of(holders, 0, membership)], taker, membership)) &&
-             membership.disks().fits(taker, sizes[region], Need::kNew) &&
+             membership.disks().fits(taker, sizes[region] + bytes_beside(taker), Need::kNew) &&
              static_cast<size_t>(std::ranges::count_if(holders, is_up)) < most_holders(membership);
     };
     std::vector<Stake*> givers;
@@ -100,11 +105,13 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
               {.copies = membership.wanted_copies(),
                .lot = lot_of(moves),
                .bytes = sizes[*last],
-               .need = Need::kNew},
+               .need = Need::kNew,
+               .bytes_beside = bytes_beside},
               membership);
       for (const WorkerNumber holder : placement[*last]) {
-        if (std::ranges::count(before, holder) == 0)
-          room.add(holder, static_cast<int64_t>(sizes[*last]));
+        if (std::ranges::count(before, holder) > 0) continue;
+        room.add(holder, static_cast<int64_t>(sizes[*last] + bytes_beside(holder)));
+        promised.insert(holder);
       }
       stake.regions.push_back(*last);
       giver->regions.erase(std::next(last).base());
@@ -117,22 +124,29 @@ size_t level(Placement& placement, size_t rank, std::span<const double> shares,
 }  // namespace
 
 std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
-                                const std::map<WorkerNumber, uint64_t>& held) {
+                                const std::map<WorkerNumber, uint64_t>& held, Need need) {
+  DiskLedger& disks = membership.disks();
+  const auto weight_of = [&](WorkerNumber worker) {
+    return static_cast<double>(membership[worker].budget().scene) + 1;
+  };
+  std::map<uint64_t, double> volumes;
+  for (const WorkerNumber worker : membership.writable())
+    volumes[disks[worker].volume] += weight_of(worker);
   std::vector<double> weights;
   std::vector<double> most;
   for (const WorkerNumber worker : membership.writable()) {
-    const Membership::Member& member = membership[worker];
-    uint64_t free = membership.disks()[worker].free;
-    free -= min(free, membership.disks().reserve(worker, Need::kNew));
-    const double room = static_cast<double>(free) +
+    const uint64_t free = disks[worker].free - min(disks[worker].free, disks.reserve(worker, need));
+    weights.push_back(weight_of(worker));
+    const double room = static_cast<double>(free) * weights.back() / volumes[disks[worker].volume] +
                         static_cast<double>(held.contains(worker) ? held.at(worker) : 0);
-    weights.push_back(static_cast<double>(member.budget().scene) + 1);
     most.push_back(kUsableDisk * room /
                    (membership.wanted_copies() * (static_cast<double>(bytes) + 1)));
   }
   // The free space alone is too little, so the scene fits only if the disks have much of it
-  // already.
-  if (std::accumulate(most.begin(), most.end(), 0.0) < 1) most.assign(most.size(), 1);
+  // already. One that a job waits for may have to do with one copy, wherever there is room.
+  if (const double all = std::accumulate(most.begin(), most.end(), 0.0); all < 1) {
+    for (double& share : most) share = need == Need::kNew || all == 0 ? 1 : share / all;
+  }
 
   std::vector<size_t> tightest_first(weights.size());
   std::iota(tightest_first.begin(), tightest_first.end(), 0);
@@ -158,15 +172,15 @@ uint64_t hash_of_sharers(const Membership& membership) {
 }
 
 size_t level_shares(Placement& placement, std::span<const uint64_t> sizes,
-                    const Membership& membership) {
+                    const Membership& membership, const RegionTerms& terms) {
   std::map<WorkerNumber, uint64_t> held;
   for (size_t region = 0; region < placement.size(); ++region) {
     for (const WorkerNumber holder : placement[region]) held[holder] += sizes[region];
   }
   const std::vector<double> shares =
       fair_shares(membership, std::reduce(sizes.begin(), sizes.end()), held);
-  const size_t moves = level(placement, 0, shares, sizes, membership);
-  return moves > 0 ? moves : level(placement, 1, shares, sizes, membership);
+  const size_t moves = level(placement, 0, shares, sizes, membership, terms);
+  return moves > 0 ? moves : level(placement, 1, shares, sizes, membership, terms);
 }
 
 }  // namespace ferry

@@ -10,7 +10,8 @@ namespace ferry {
 // memory, as far as its disk allows. `bytes` is one copy of the scene, and `held` is what each
 // worker already has of it.
 std::vector<double> fair_shares(const Membership& membership, uint64_t bytes,
-                                const std::map<WorkerNumber, uint64_t>& held = {});
+                                const std::map<WorkerNumber, uint64_t>& held = {},
+                                Need need = Need::kNew);
 
 // Changes when there are other workers to share among, but not when one has only been restarted.
 uint64_t hash_of_sharers(const Membership& membership);
@@ -21,6 +22,6 @@ uint64_t hash_of_sharers(const Membership& membership);
 // `mend_holders` drops an old one only once the new one has the region. No worker gets more than
 // its disk can spare. Every writable holder must be whole. Returns the number of regions that move.
 size_t level_shares(Placement& placement, std::span<const uint64_t> sizes,
-                    const Membership& membership);
+                    const Membership& membership, const RegionTerms& terms = {});
 
 }  // namespace ferry

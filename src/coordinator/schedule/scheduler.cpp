@@ -1,5 +1,7 @@
 #include "coordinator/schedule/scheduler.h"
 
+#include "coordinator/schedule/job_fit.h"
+
 namespace ferry {
 namespace {
 
@@ -25,6 +27,11 @@ double seconds_a_path(Effort effort, double expected, double threads) {
   return (effort.thread_seconds + weight * expected) / (effort.paths + weight);
 }
 
+void hold_back(Job& job, std::string why) {
+  job.set_tracing(false, std::move(why));
+  job.set_estimate(std::nullopt);
+}
+
 std::string no_room_at(size_t place) {
   if (place == 0) return "it is next, as soon as another job has made way";
   return fmt::format("the workers have no room for more jobs, and {} {} ahead of it", place,
@@ -32,13 +39,6 @@ std::string no_room_at(size_t place) {
 }
 
 }  // namespace
-
-uint64_t frame_memory(const Membership& membership) {
-  uint64_t least = std::numeric_limits<uint64_t>::max();
-  for (const WorkerNumber worker : membership.up())
-    least = min(least, membership[worker].budget().frames);
-  return least;
-}
 
 void Scheduler::review(const std::map<uint32_t, Job*>& jobs) {
   clear_the_way(jobs);
@@ -91,9 +91,15 @@ void Scheduler::line_up(const std::map<uint32_t, Job*>& jobs) {
       wanting.push_back(&job);
       numbers.push_back(number);
     } else {
-      job.set_tracing(false, std::move(obstacle));
-      job.set_estimate(std::nullopt);
+      hold_back(job, std::move(obstacle));
     }
+  }
+  room_.review(jobs, numbers);
+  for (const auto& [number, job] : jobs) {
+    if (job->room().lack.empty()) continue;
+    hold_back(*job, job->room().lack);
+    std::erase(wanting, job);
+    std::erase(numbers, number);
   }
   const Instant now = context_.runtime.now();
   if (numbers == wanting_ && now - lined_up_at_ < traffic_period(membership_.up().size())) return;

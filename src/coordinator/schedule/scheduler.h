@@ -3,6 +3,7 @@
 #include "coordinator/jobs/job.h"
 #include "coordinator/scenes/scene_library.h"
 #include "coordinator/schedule/fair_share.h"
+#include "coordinator/schedule/job_room.h"
 #include "coordinator/schedule/scene_turns.h"
 
 namespace ferry {
@@ -49,6 +50,7 @@ class Scheduler {
   LeaderContext& context_;
   const Membership& membership_;
   SceneLibrary& library_;
+  JobRoom room_{context_, membership_};
   FairShare fair_share_;
   SceneTurns turns_;
   std::vector<uint32_t> wanting_;  // The numbers of the jobs in `line_`, sorted.
@@ -62,8 +64,5 @@ class Scheduler {
   std::vector<uint32_t> brief_;  // The jobs of the lineup that are brief.
   uint64_t lineup_revision_ = 1;
 };
-
-// The most that the frames being traced may take together, on the smallest worker that is up.
-uint64_t frame_memory(const Membership& membership);
 
 }  // namespace ferry

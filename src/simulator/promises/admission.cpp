@@ -40,7 +40,11 @@ class Admission final : public Promise {
   };
 
   void check_queue(const pb::FarmInfo& farm) const {
-    const auto waiting = farm.jobs_size() - std::ranges::count_if(farm.jobs(), has_ended);
+    // A job that has all its samples waits only for the store, and has left the queue.
+    const auto waiting = std::ranges::count_if(farm.jobs(), [&](const pb::JobInfo& job) {
+      return !has_ended(job) &&
+             !(truth_.scenario.has_store && job.least_samples() == job.samples());
+    });
     if (waiting > truth_.scenario.max_waiting_jobs)
       throw Violation("{} jobs are waiting, past the limit", waiting);
   }

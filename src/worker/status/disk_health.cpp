@@ -65,6 +65,7 @@ void DiskHealth::describe(pb::Heartbeat& heartbeat) {
   heartbeat.set_free_bytes_age_ms(
       static_cast<uint32_t>(std::min<Duration>(context_.runtime.now() - measured_at_, 1h) / 1ms));
   heartbeat.set_volume(space_.volume);
+  heartbeat.set_volume_bytes(space_.volume_bytes);
   // What has been deleted counts as used until it is measured as free, or the disk would seem
   // smaller than it is.
   heartbeat.mutable_disk_use()->set_blobs(std::max(blob_bytes, before_measuring_.blobs));

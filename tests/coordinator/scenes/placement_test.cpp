@@ -182,7 +182,9 @@ TEST(Placement, RefusesOnlyForNowWhileAWorkerHasNoRoomForItsShare) {
 }
 
 TEST(Placement, CountsWorkersThatShareADiskTogether) {
-  const TestMembership membership({"a", "b"});
+  TestMembership membership({"a", "b"});
+  membership.heartbeat(1).set_volume(membership.heartbeat(0).volume());
+  membership.run_for(1s);
   const Burden most_of_a_disk{0, 600 * kMegabyte};
   check_capacity({{0, most_of_a_disk}}, membership.get());
   EXPECT_THROW(check_capacity({{0, most_of_a_disk}, {1, most_of_a_disk}}, membership.get()),

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "coordinator/scenes/held_scene.h"
+
+// Whether a job could run on some workers if it had them to itself. Its scene is null if the farm
+// has none of that id.
+namespace ferry {
+
+std::vector<WorkerNumber> known_workers(const Membership& membership);
+
+// Whether one of these workers has the memory to load the job's shot and its scene's index.
+bool can_any_load(const pb::JobRecord& job, const HeldScene* scene,
+                  std::span<const WorkerNumber> workers, const Membership& membership);
+// Says that none has, with the figures.
+std::string describe_unloadable(const pb::JobRecord& job, std::span<const WorkerNumber> workers,
+                                const Membership& membership);
+
+// The most that the frames being traced may take together, on the smallest worker that is up.
+uint64_t frame_memory(const Membership& membership);
+// The tiles of which these workers have the memory to keep all the copies.
+uint64_t most_kept_tiles(std::span<const WorkerNumber> workers, const Membership& membership);
+
+// Why the job could not run even if all the workers that the farm knows were up, and had empty
+// disks. It is empty if the job could, or if the farm knows no worker.
+std::string why_it_can_never_run(const pb::JobRecord& job, const HeldScene* scene,
+                                 const Membership& membership);
+// Throws BadInput for such a job, and for a shot that some worker that is up could not load.
+void check_fit(const pb::JobRecord& job, const HeldScene* scene, const Membership& membership);
+
+}  // namespace ferry
