@@ -68,7 +68,12 @@ void SimulatedDisk::remove(const std::string& name) {
 
 Disk::Space SimulatedDisk::space() const {
   latency.charge(DiskLatency::Call::kSpace);
-  return {free_bytes(), number_ + 1};
+  return {free_bytes(), (host_ != nullptr ? host_->number_ : number_) + 1};
+}
+
+void SimulatedDisk::share_volume_of(SimulatedDisk& host) {
+  host_ = &host;
+  host.guests_.push_back(this);
 }
 
 uint64_t SimulatedDisk::used_bytes() const {
@@ -79,7 +84,11 @@ uint64_t SimulatedDisk::used_bytes() const {
 
 uint64_t SimulatedDisk::free_bytes() const {
   if (full_) return 0;
-  return capacity_ ? *capacity_ - min(*capacity_, used_bytes()) : kFreeBytes;
+  if (host_ != nullptr) return host_->free_bytes();
+  if (!capacity_) return kFreeBytes;
+  uint64_t used = used_bytes();
+  for (const SimulatedDisk* guest : guests_) used += guest->used_bytes();
+  return *capacity_ - min(*capacity_, used);
 }
 
 void SimulatedDisk::lose_power() {

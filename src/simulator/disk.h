@@ -41,6 +41,8 @@ class SimulatedDisk final : public Disk {
   void corrupt(float chance);
   // A write that would pass it fails.
   void set_capacity(uint64_t bytes) { capacity_ = bytes; }
+  // From now on its files count against that disk's capacity. Neither disk may be moved afterwards.
+  void share_volume_of(SimulatedDisk& host);
   uint64_t used_bytes() const;
   uint64_t free_bytes() const;
   void set_full(bool full) { full_ = full; }
@@ -76,6 +78,8 @@ class SimulatedDisk final : public Disk {
   Files files_;
   std::deque<std::pair<std::string, File>> lately_removed_;
   std::optional<uint64_t> capacity_;
+  const SimulatedDisk* host_ = nullptr;
+  std::vector<const SimulatedDisk*> guests_;
   bool full_ = false;
   bool failing_ = false;
   bool garbling_ = false;

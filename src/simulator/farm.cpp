@@ -74,7 +74,7 @@ void Farm::start(Machine& machine) {
             .url = machine.name,
             .kernel = kKernel,
             .limits = {.unfinished_jobs = scenario_.max_waiting_jobs,
-                       .keep_images = scenario_.has_hoarder ? Hoarder::kKeepImages : 1h},
+                       .keep_images = scenario_.has_hoarder || scenario_.is_cramped ? Hoarder::kKeepImages : 1h},
             .replicas = {scenario_.replica_percent / 100},
             .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
             .address = machine.name,

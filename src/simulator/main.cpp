@@ -118,6 +118,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--relights", options.first.relights, "Also order each frame under other lights");
   app.add_flag("--hoarder", options.first.hoarder,
                "In the end, fill small disks with shots, and see the farm empty itself");
+  app.add_flag("--cramped", options.first.cramped,
+               "In the end, queue large frames on small disks while the farm shrinks");
   app.add_flag("--store", options.first.store,
                "Give the farm a store, and add its faults, mass loss and churn");
   app.add_flag("--bakes", options.first.bakes, "Have some of the scenes baked on the farm");

@@ -102,8 +102,7 @@ void make_rivals(Scenario& scenario) {
 }
 
 // A few workers that are quick with large shots. The faults must leave them and the scene whole.
-void make_a_hoard(Scenario& scenario) {
-  scenario.has_hoarder = true;
+void prepare_for_full_disks(Scenario& scenario) {
   scenario.generates_harbor = false;
   scenario.workers = clamp(scenario.workers, 2U, 4U);
   scenario.workers_per_domain = 1;
@@ -113,6 +112,15 @@ void make_a_hoard(Scenario& scenario) {
   scenario.max_waiting_jobs = 256;
   scenario.storm = 10s;
   scenario.set_faults("kill-leader,pause-leader,etcd-doubt");
+}
+
+void make_cramped(Scenario& scenario) {
+  const Scenario drawn = scenario;
+  prepare_for_full_disks(scenario);
+  scenario.is_cramped = true;
+  scenario.workers = clamp(drawn.workers, 4U, 6U);
+  scenario.workers_per_domain = drawn.workers_per_domain;
+  scenario.artists = scenario.orders_per_artist = 1;
 }
 
 }  // namespace
@@ -157,17 +165,19 @@ Scenario Variation::scenario() const {
   if (janitor || wrangler) drawn.storm = std::max<Duration>(drawn.storm, 60s);
   if (flood) make_a_flood(drawn);
   if (tight) make_memory_tight(drawn);
-  if (hoarder) make_a_hoard(drawn);
+  drawn.has_hoarder = hoarder;
+  if (hoarder) prepare_for_full_disks(drawn);
+  if (cramped) make_cramped(drawn);
   if (rivals) make_rivals(drawn);
   return drawn;
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}{}{}", seed,
+  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}{}{}{}", seed,
                      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
                      bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
                      hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
-                     relights ? " --relights" : "", store ? " --store" : "",
+                     relights ? " --relights" : "", store ? " --store" : "", cramped ? " --cramped" : "",
                      workers > 0 ? fmt::format(" --workers {}", workers) : "",
                      faults.empty() ? "" : " --faults " + faults,
                      copies != 2 ? fmt::format(" --copies {}", copies) : "",

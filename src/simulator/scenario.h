@@ -93,6 +93,7 @@ struct Scenario {
   bool has_wrangler = false;
   bool has_flood = false;  // The first artist submits many jobs at once, and all use one scene.
   bool has_hoarder = false;
+  bool is_cramped = false;
   bool has_store = false;
   bool relights = false;
   bool is_tight = false;    // Every artist uses the grove, which nearly fills the farm.
@@ -140,6 +141,8 @@ struct Variation {
   // The farm has a store, and the seed also draws from its faults, mass loss and churn
   // (journal/a-durable-store.md).
   bool store = false;
+  // For the ledger of room: deep queues on small, unequal and shared disks (journal/one-ledger-of-room.md).
+  bool cramped = false;
 };
 
 }  // namespace ferry::simulator

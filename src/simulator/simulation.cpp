@@ -7,6 +7,7 @@
 #include "protocol/memory_budget.h"
 #include "protocol/wire/ray_batch.h"
 #include "simulator/artist.h"
+#include "simulator/crunch.h"
 #include "simulator/hoarder.h"
 #include "simulator/janitor.h"
 #include "simulator/promises/promise.h"
@@ -85,6 +86,7 @@ class Simulation {
       return missing_workers() + missing_copy() + wrangler_.unfinished_drain() + stray_chunk();
     });
     if (scenario_.has_hoarder) return fill_the_disks();
+    if (scenario_.is_cramped) return crunch();
     if (!scenario_.has_janitor) return;
     if (scenario_.has_store) have_the_store_listed();
     janitor_.clear_out();
@@ -114,6 +116,11 @@ class Simulation {
     }
     hoarder_.resume();
     await(kTimeToRepair, [this] { return hoarder_.unemptied(); });
+  }
+
+  void crunch() {
+    for (Order& order : orders_) order.is_discarded = true;
+    Crunch(timeline_, scenario_, farm_, status_, std::bind_front(&Simulation::await, this)).play();
   }
 
   void pass(Duration length) {
@@ -260,6 +267,7 @@ class Simulation {
 
   // Unless memory is meant to be tight, it is one that any worker could hold alone.
   const ToyScene& choose_scene(uint32_t artist) {
+    if (scenario_.is_cramped) return Crunch::scene();
     if (scenario_.is_tight) return toy_grove();
     if (scenario_.has_rivals) return toy_scenes().last(2)[artist % 2];
     if (artist == 0 && scenario_.generates_harbor) return toy_harbor();
