@@ -21,6 +21,7 @@ constexpr Duration kLoneWorkerPatience = 27s;
 
 Farm::Farm(Timeline& timeline, const Scenario& scenario, Sightings& sightings)
     : bucket(timeline),
+      moved_bucket(timeline),
       timeline_(timeline),
       scenario_(scenario),
       sightings_(sightings),
@@ -62,8 +63,9 @@ void Farm::start(Machine& machine) {
       timeline_, network, etcd, machine,
       [this, &machine](const std::string& line) { hear(machine, line); });
   Machine::Running& node = *machine.running;
-  const OpenStore open_store = [this, &machine, &node](const std::string& /*location*/) {
-    return std::make_unique<SimulatedObjectStore>(timeline_, bucket, node.process, machine.name);
+  const OpenStore open_store = [this, &machine, &node](const std::string& location) {
+    return std::make_unique<SimulatedObjectStore>(
+        timeline_, location == "moved" ? moved_bucket : bucket, node.process, machine.name);
   };
   if (machine.role == Machine::Role::kCoordinator) {
     node.gateway_transport.emplace(timeline_, network, node.process, machine.name + ":gateway");
@@ -248,7 +250,7 @@ bool Farm::seems_at_hand(const BlobId& blob) const {
 }
 
 void Farm::hear(const Machine& machine, const std::string& line) {
-  const auto says = [&](const char* words) { return line.find(words) != std::string::npos; };
+  const auto says = [&](std::string_view words) { return line.find(words) != std::string::npos; };
   timeline_.log(machine.name, "{}", line);
   sightings_.note(Sighting::kQuarantine, says("cannot reach each other"));
   sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
@@ -262,6 +264,7 @@ void Farm::hear(const Machine& machine, const std::string& line) {
   sightings_.note(Sighting::kDeadline, says("heard nothing"));
   sightings_.note(Sighting::kDamageFound,
                   (says("damaged") || says("checksum")) && !says("a message"));
+  if (says(kInternalError)) throw Violation("{} says: {}", machine.name, line);
   if (hears_lies) return;
   // Checksums keep damage from getting this far, so only a role's own bug can.
   if (says("makes no sense") || says("abandoning an attempt") || says("the rest of a batch"))

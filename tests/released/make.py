@@ -18,6 +18,8 @@ import numpy.typing
 import OpenImageIO
 
 sys.path.append(str(pathlib.Path(__file__).resolve().parents[1] / "system"))
+from parade import parade
+
 from made_scenes import Gltf, ball, camera, cube, glass, lambert, metal, moved, rotate, scale, square, translate
 
 Json = dict[str, Any]
@@ -197,6 +199,8 @@ class Maker:
         self.record("empty", "default")
         self.bake_texts("poster", ".usda", poster=POSTER)
         self.record("poster", "daylight", daylight(translate(0, 0, 0)))
+        self.bake_texts("parade", ".usda", parade=parade(self.sources))
+        self.record("parade", "daylight", daylight(translate(0, 0, 4)))
 
 
 if __name__ == "__main__":

@@ -25,12 +25,14 @@ uint64_t film_bytes(const Shot& shot) {
 void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& record) {
   record.set_scene(old.scene());
   record.set_scene_name(old.scene_name());
+  record.set_source(old.source());
   *record.mutable_shot() = old.shot();
   *record.mutable_images() = old.images();
   record.set_scene_images(old.scene_images());
   record.set_shot_name(old.shot_name());
   record.set_bare_shot(shot_to_json(bare));
-  record.set_frame_bytes(old.frame_bytes());
+  // An earlier release's record does not count the film.
+  record.set_frame_bytes(max(old.frame_bytes(), MemoryBudget::film_bytes(bare, FilmLayout(bare))));
   record.set_film_bytes(film_bytes(bare));
   record.set_tiles(old.tiles());
 }
@@ -52,6 +54,7 @@ pb::JobRecord outline_of(const pb::SubmitRequest& request) {
   } else {
     record.set_scene(request.scene());
     record.set_scene_name(request.scene_name());
+    record.set_source(request.source());
     *record.mutable_shot() = blob_ref(BlobId::of(bytes_of(request.shot())), request.shot().size());
   }
   return record;
