@@ -73,7 +73,9 @@ void Crunch::await(Duration limit, const std::function<std::string()>& awaited) 
 }
 
 void Crunch::pass(Duration time) {
-  await(2 * time, [&, end = timeline_.now() + time] { return timeline_.now() < end ? "time stands still" : ""; });
+  await(2 * time, [&, end = timeline_.now() + time] {
+    return timeline_.now() < end ? "time stands still" : "";
+  });
 }
 
 pb::ApiResponse Crunch::ask(const pb::ApiRequest& request) {
@@ -86,14 +88,17 @@ pb::ApiResponse Crunch::ask(const pb::ApiRequest& request) {
       is_answered = true;
     });
     while (!is_answered) timeline_.step();
-    const bool is_final = answer.status() == pb::ApiResponse::OK || answer.status() == pb::ApiResponse::REFUSED_FOR_NOW;
+    const bool is_final = answer.status() == pb::ApiResponse::OK ||
+                          answer.status() == pb::ApiResponse::REFUSED_FOR_NOW;
     return is_final ? "" : "a request still fails: " + answer.message();
   });
   return answer;
 }
 
 void Crunch::set_paused(uint32_t job, bool paused) {
-  const auto is_unfinished = [&](const pb::JobInfo& one) { return one.job() == job && !has_ended(one); };
+  const auto is_unfinished = [&](const pb::JobInfo& one) {
+    return one.job() == job && !has_ended(one);
+  };
   if (!paused && std::ranges::none_of(status_.jobs(), is_unfinished)) return;
   pb::ApiRequest request;
   request.mutable_change()->set_job(job);
@@ -123,7 +128,8 @@ void Crunch::queue_frames() {
   std::map<std::string, uint32_t> last_tries;
   for (int i = 0; i < kFramesARound; ++i) {
     const std::string artist = fmt::format("lighter{}", random.below(8));
-    pb::ApiRequest request = frame(fmt::format("crunch/{}", submits_++), artist, kMostRows - random.below(2));
+    pb::ApiRequest request =
+        frame(fmt::format("crunch/{}", submits_++), artist, kMostRows - random.below(2));
     if (random.chance(0.3f)) request.mutable_submit()->set_supersedes(last_tries[artist]);
     const uint32_t job = ask(request).job().job();
     if (job == 0) continue;
@@ -170,11 +176,14 @@ void Crunch::give_notice(Machine& worker) {
   worker.running->process.run([&timeline = timeline_, &worker, go] {
     worker.running->worker->hand_over([&timeline, go] { timeline.after({}, go); });
   });
-  await(kNotice, [&] { return worker.gone ? "" : worker.name + " has yet to hand over its copies"; });
+  await(kNotice,
+        [&] { return worker.gone ? "" : worker.name + " has yet to hand over its copies"; });
 }
 
 void Crunch::finish() {
-  const auto count_unfinished = [this] { return status_.jobs_size() - std::ranges::count_if(status_.jobs(), has_ended); };
+  const auto count_unfinished = [this] {
+    return status_.jobs_size() - std::ranges::count_if(status_.jobs(), has_ended);
+  };
   const auto await_all = [&] {
     pass(5s);
     while (const auto before = count_unfinished()) {

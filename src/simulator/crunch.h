@@ -4,9 +4,9 @@
 
 namespace ferry::simulator {
 
-// Keeps a deep queue of large frames on small, unequal and shared disks. Some frames are paused, and
-// some superseded. Meanwhile workers get notice, die, or return with smaller disks, and the farm is
-// scaled to zero and back.
+// Keeps a deep queue of large frames on small, unequal and shared disks. Some frames are paused,
+// and some superseded. Meanwhile workers get notice, die, or return with smaller disks, and the
+// farm is scaled to zero and back.
 //
 // No disk may fill, and no region may be lost. In the end every accepted job must end, and the idle
 // farm must take a small frame.
@@ -16,8 +16,13 @@ class Crunch {
   using Await = std::function<void(Duration, const std::function<std::string()>&)>;
 
   // `status` must be kept up to date.
-  Crunch(Timeline& timeline, const Scenario& scenario, Farm& farm, const pb::FarmInfo& status, Await await)
-      : timeline_(timeline), scenario_(scenario), farm_(farm), status_(status), await_(std::move(await)) {}
+  Crunch(Timeline& timeline, const Scenario& scenario, Farm& farm, const pb::FarmInfo& status,
+         Await await)
+      : timeline_(timeline),
+        scenario_(scenario),
+        farm_(farm),
+        status_(status),
+        await_(std::move(await)) {}
 
   // It has a few megabytes, and the farm must hold it.
   static const ToyScene& scene();

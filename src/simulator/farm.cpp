@@ -71,19 +71,20 @@ void Farm::start(Machine& machine) {
     node.gateway_transport.emplace(timeline_, network, node.process, machine.name + ":gateway");
     Gateway& gateway = node.gateway.emplace(node.process, *node.gateway_transport, open_store);
     node.coordinator.emplace(
-        CoordinatorOptions{
-            .name = machine.name,
-            .url = machine.name,
-            .kernel = kKernel,
-            .limits = {.unfinished_jobs = scenario_.max_waiting_jobs,
-                       .keep_images = scenario_.has_hoarder || scenario_.is_cramped ? Hoarder::kKeepImages : 1h},
-            .replicas = {scenario_.replica_percent / 100},
-            .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
-            .address = machine.name,
-            .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); },
-            .copies = scenario_.copies,
-            .store = store_location,
-            .open_store = open_store},
+        CoordinatorOptions{.name = machine.name,
+                           .url = machine.name,
+                           .kernel = kKernel,
+                           .limits = {.unfinished_jobs = scenario_.max_waiting_jobs,
+                                      .keep_images = scenario_.has_hoarder || scenario_.is_cramped
+                                                         ? Hoarder::kKeepImages
+                                                         : 1h},
+                           .replicas = {scenario_.replica_percent / 100},
+                           .keep_unused = scenario_.has_janitor ? Janitor::kKeepUnused : 24h,
+                           .address = machine.name,
+                           .on_leader = [&gateway](const Address& at) { gateway.set_leader(at); },
+                           .copies = scenario_.copies,
+                           .store = store_location,
+                           .open_store = open_store},
         node.process, node.transport, node.metadata);
     return;
   }

@@ -173,15 +173,15 @@ Scenario Variation::scenario() const {
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}{}{}{}", seed,
-                     janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
-                     bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
-                     hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
-                     relights ? " --relights" : "", store ? " --store" : "", cramped ? " --cramped" : "",
-                     workers > 0 ? fmt::format(" --workers {}", workers) : "",
-                     faults.empty() ? "" : " --faults " + faults,
-                     copies != 2 ? fmt::format(" --copies {}", copies) : "",
-                     memory > 0 ? fmt::format(" --memory {}", memory) : "");
+  return fmt::format(
+      "ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}{}{}{}", seed,
+      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "", bakes ? " --bakes" : "",
+      flood ? " --flood" : "", tight ? " --tight" : "", hoarder ? " --hoarder" : "",
+      rivals ? " --rivals" : "", relights ? " --relights" : "", store ? " --store" : "",
+      cramped ? " --cramped" : "", workers > 0 ? fmt::format(" --workers {}", workers) : "",
+      faults.empty() ? "" : " --faults " + faults,
+      copies != 2 ? fmt::format(" --copies {}", copies) : "",
+      memory > 0 ? fmt::format(" --memory {}", memory) : "");
 }
 
 }  // namespace ferry::simulator

@@ -141,7 +141,8 @@ struct Variation {
   // The farm has a store, and the seed also draws from its faults, mass loss and churn
   // (journal/a-durable-store.md).
   bool store = false;
-  // For the ledger of room: deep queues on small, unequal and shared disks (journal/one-ledger-of-room.md).
+  // For the ledger of room: deep queues on small, unequal and shared disks
+  // (journal/one-ledger-of-room.md).
   bool cramped = false;
 };
 

@@ -56,7 +56,8 @@ class Room : public CalmFarm {
       std::optional<pb::ApiResponse> answer;
       operator_.ask(nullptr, request, [&](const Exchange& seen) { answer = seen.response; });
       while (!answer) timeline_.step();
-      if (answer->status() == pb::ApiResponse::OK || answer->status() == pb::ApiResponse::BAD_INPUT ||
+      if (answer->status() == pb::ApiResponse::OK ||
+          answer->status() == pb::ApiResponse::BAD_INPUT ||
           answer->status() == pb::ApiResponse::REFUSED_FOR_NOW || timeline_.now() > 1h)
         return *answer;
     }
@@ -106,9 +107,11 @@ class Room : public CalmFarm {
   size_t fewest_copies() {
     const Order& first = orders_.front();
     size_t fewest = SIZE_MAX;
-    for (const BlobId& id : first.blobs()) fewest = min(fewest, farm_.holders(Ledger::blob(id)).size());
+    for (const BlobId& id : first.blobs())
+      fewest = min(fewest, farm_.holders(Ledger::blob(id)).size());
     for (uint32_t tile = 0; tile < film_tiles(first.shot.window()).count(); ++tile)
-      fewest = min(fewest, farm_.holders(Ledger::tile_state(first.job, tile, first.shot.samples)).size());
+      fewest = min(fewest,
+                   farm_.holders(Ledger::tile_state(first.job, tile, first.shot.samples)).size());
     return fewest;
   }
 
@@ -273,7 +276,9 @@ TEST_F(RoomWithAStore, ABacklogFarLargerThanTheDisksIsTracedInTurn) {
   uint32_t last = 0;
   for (int i = 0; i < 12; ++i) last = submit(frame(4));
   for (int added = 0; added < 2; ++added) add_worker(16 * kMegabyte);
-  const auto is_full = [](const Machine* one) { return one->disk.free_bytes() < kDiskReserveOfJobs / 2; };
+  const auto is_full = [](const Machine* one) {
+    return one->disk.free_bytes() < kDiskReserveOfJobs / 2;
+  };
   for (int second = 0; second < 300 && !has_ended(job(last)); ++second)
     ASSERT_FALSE(run_until([&] { return std::ranges::any_of(workers(), is_full); }, 1s));
   EXPECT_EQ(job(last).state(), pb::JobInfo::DONE) << job(last).reason();
@@ -281,7 +286,8 @@ TEST_F(RoomWithAStore, ABacklogFarLargerThanTheDisksIsTracedInTurn) {
 
 TEST_F(RoomWithAStore, TriesPastTheirTimeMakeWayForAScene) {
   pb::ApiRequest attempt = frame(8);
-  attempt.mutable_submit()->mutable_shot()->assign(R"({"resolution": [256, 256], "samples": 4096, "lights": [{"type": "environment"}]})");
+  attempt.mutable_submit()->mutable_shot()->assign(
+      R"({"resolution": [256, 256], "samples": 4096, "lights": [{"type": "environment"}]})");
   const uint32_t old = submit(attempt);
   ASSERT_TRUE(run_until([&] { return job(old).least_samples() > 0; }, 60s));
   pb::ApiRequest cancel;

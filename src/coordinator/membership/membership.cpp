@@ -228,8 +228,9 @@ bool Membership::judge_all() {
   farm.silence_limit = kMostSilence;
   farm.has_an_heir =
       std::ranges::any_of(members_, std::bind_front(&Membership::may_inherit_soon, this));
-  farm.spares_the_draining =
-      has_drains && !needs_the_draining_ && can_spare([&](WorkerNumber one) { return members_[one].record.draining(); });
+  farm.spares_the_draining = has_drains && !needs_the_draining_ && can_spare([&](WorkerNumber one) {
+                               return members_[one].record.draining();
+                             });
   // To relieve most of the farm would only overload the rest.
   farm.spares_the_crashing = 2 * crashing <= numbers_.size();
   bool has_changed = false;

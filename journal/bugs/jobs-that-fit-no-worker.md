@@ -1,0 +1,15 @@
+# Jobs that fitted no worker were accepted, and held up others
+
+**Status:** fixed. **Kind:** hang. **Reproductions:** `coordinator/refine_skips_the_memory_check`, `operator/oversized_shot_accepted_at_zero_workers`.
+
+**How it showed.** A refinement, or a submit while the workers were down, was accepted and never ended. Small jobs waited a minute behind it.
+
+**Found by.** Independent testers of the coordinators and of operations, on real farms.
+
+**Cause.** Only a plain submit was checked, and only against the workers that were up.
+
+**Fix.** Every way in goes through `check_fit`, which also counts the workers that are down. A job that is too large is passed over, and in the end fails. See [the design](../one-ledger-of-room.md).
+
+**Test.** `simulator.Room.ARefinementThatFitsNoWorkerIsRefused`, `simulator.RoomWithAStore.AShotThatFitsNoKnownWorkerIsRefusedThoughAllAreDown`, `simulator.RoomWithAStore.AJobTooLargeForTheWorkersThatComeStopsNoOtherAndFails`.
+
+**Cost.** An accepted job can fail, if no workers that the farm knows could ever run it.
