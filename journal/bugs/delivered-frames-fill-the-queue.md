@@ -1,13 +1,15 @@
-# While the store is down, frames that were delivered fill the queue
+# Delivered frames filled the queue while the store was down
 
-**Status:** open. **Kind:** other broken promise. **Reproductions:** `promises/delivered_frames_fill_the_queue`.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `promises/delivered_frames_fill_the_queue`.
 
-**How it showed.** A sequence exits 75 on an idle farm, for its "unfinished jobs", though all are written. With the default `queue` that is after 128 frames of one artist.
+**How it showed.** A sequence exited 75 on an idle farm, though all its frames so far were written.
 
-**Found by.** An independent reviewer of d44ac740 who checked the promises.
+**Found by.** An independent tester of the core's promises, on real farms.
 
-**Cause.** From reading the code: `Retention::check_room_for` counts a job that only waits for the store against `queue`.
+**Cause.** A job that waited only for the store counted against `queue`.
 
-**Fix.** None has been tried.
+**Fix.** It has left the queue, and has no more room set aside. See [the design](../one-ledger-of-room.md).
 
-**Test.** `system.work_without_the_store.Outage.test_frames_that_were_delivered_leave_the_queue`, which is marked as expected to fail.
+**Test.** `simulator.RoomWithAStore.FramesThatWaitOnlyForTheStoreHaveLeftTheQueue`.
+
+**Cost.** During an outage the leader may have more open jobs than `queue`, within its memory and `kept-jobs`.

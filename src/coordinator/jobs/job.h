@@ -25,6 +25,14 @@ class Job {
     double end = 0;
   };
 
+  // What JobRoom has decided, for a job that needs tracing.
+  struct Room {
+    double share = 0;               // Of the room for jobs on each disk, or zero if it has none.
+    std::string lack;               // Why it has none, if it would otherwise be traced.
+    bool is_too_large = false;      // For these workers, whatever makes way. So it holds no room.
+    bool yields_its_scene = false;  // That may be left to the store, for an earlier job's sake.
+  };
+
   // What a job that has ended may need to be opened for, the most pressing first.
   enum class Errand : uint8_t {
     kHandover,  // Some tile is only on workers that are leaving.
@@ -104,6 +112,10 @@ class Job {
   uint64_t paths_awaited() const;
   // Returns why the job cannot be traced whatever its place in line, or an empty string.
   std::string obstacle() const;
+  // Whether it or its scene has lost blobs, which a push or a submit would bring back.
+  bool awaits_a_client() const {
+    return (scene_.is_readable() && scene_.is_missing_blobs()) || lacks_a_blob();
+  }
   // Whether the farm's kernel is the job's, and so may add samples to it.
   bool is_of_this_version() const;
   // Whether its tiles can be developed. If not, `shot` has only their number and their samples.
@@ -145,6 +157,8 @@ class Job {
   const Shot& shot() const { return *shot_; }  // The bare shot, which has no lights.
   const HeldScene& scene() const { return scene_; }
   const FilmLedger& film() const { return *film_; }
+  const Room& room() const { return room_; }
+  void set_room(Room room) { room_ = std::move(room); }
   StallWatch& stalls() { return stalls_; }
   const Effort& effort() const { return accounts_.effort(); }
   Effort take_unpaid_effort() { return accounts_.take_unpaid_effort(); }
@@ -225,6 +239,7 @@ class Job {
   bool lacks_final_states_ = false;
   std::string waiting_for_ = kNotYetPlaced;
   std::optional<Estimate> estimate_;
+  Room room_;
   JobAccounts accounts_{membership_};
   IncidentLog incidents_{context_, membership_};
   StallWatch stalls_{context_.runtime, membership_};
@@ -237,7 +252,7 @@ class Job {
   // Tiles are dealt again only once the farm has so many homes, or the job so few paths left.
   size_t homes_for_a_deal_ = 0;
   uint64_t paths_for_a_deal_ = 0;
-  std::set<WorkerNumber> left_out_;  // They lacked room or speed for its tiles at the last dealing.
+  std::set<WorkerNumber> left_out_;  // They lacked the speed for its tiles at the last dealing.
   Instant dealt_at_;                 // When its tiles were first dealt.
   uint64_t membership_revision_ = 0;
   Instant next_mending_;  // It is Instant::max() while no keeper needs to be replaced.
