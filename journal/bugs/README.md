@@ -89,7 +89,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The doctor passes a standby that no worker reaches](doctor-passes-a-standby-that-no-worker-reaches.md): `operator/doctor_passes_a_standby_that_no_worker_reaches`
 - [`--denoise` delivers nothing while the store is down](denoise-waits-for-a-failing-store.md): `promises/denoise_waits_for_a_failing_store`
 - [`--denoise` with many layers stands still on workers of 512 MB](denoise-stalls-with-many-layers.md): `client/denoise_stalls_with_many_layers`
-- [While the store is down, frames that were delivered fill the queue](delivered-frames-fill-the-queue.md): `promises/delivered_frames_fill_the_queue`
 - [`dailies.py --spp 4` fails](dailies-key-collides.md): `user/dailies_key_collides`
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md): `public/blocker_named_twice_refused`
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
@@ -98,6 +97,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [One small disk in a rack stopped all repairs](small-disk-stops-repairs.md): `coordinator/small_disk_in_a_rack_stops_repairs`
+- [A queue of frames stopped the handover of last copies](queue-blocks-handover.md): `coordinator/queue_blocks_handover`
 - [A worker that got SIGTERM while it started handed nothing over](notice-at-start.md): `worker/notice_at_start_kills_the_worker`
 - [`ferry live` wrote out every light, and lost keys, comments and the animation](live-writes-all-lights.md): `test-clients/live_save_drops_keys_of_other_lights`, `test-clients/live_save_freezes_the_stages_lights`
 - [Going back to a snapshot lost what had been typed since](live-snapshot-drops-typing.md)
@@ -449,6 +450,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: hangs
 
+- [A repair filled a volume that workers share](repair-fills-shared-volume.md): `coordinator/repair_fills_a_shared_volume`
+- [Paused jobs kept the push that they waited for off the disks](paused-queue-refuses-its-scene.md): `coordinator/paused_queue_refuses_its_own_scene`
+- [Tries past their time kept a scene off the disks](old-tries-keep-scenes-off.md): `promises/old_tries_keep_scenes_off_the_disks`
+- [Many workers on few cores traced the same pieces over and over](many-workers-repeat-their-work.md): `stress/many_workers_repeat_their_work`
+- [Jobs that fitted no worker were accepted, and held up others](jobs-that-fit-no-worker.md): `coordinator/refine_skips_the_memory_check`, `operator/oversized_shot_accepted_at_zero_workers`
+- [A drain took the only workers that a job fitted](drain-leaves-no-worker-for-a-job.md): `coordinator/drain_leaves_no_worker_for_a_job`
+- [Cancelled tries shut a farm with a store for good](cancelled-tries-shut-the-farm.md): `promises/cancelled_tries_shut_a_farm_with_a_store`
+- [A backlog kept its own scene off empty disks](backlog-keeps-its-scene-off.md): `promises/backlog_keeps_its_scene_off_the_disks`, `operator/queue_at_zero_workers_deadlocks`
 - [A frame that lacked texture pages stopped every other frame](parked-hits-stop-other-frames.md): `worker/parked_hits_stop_other_frames`
 - [After etcd has gone back in time, one dead rack of two stops the farm](one-rack-stops-a-recall.md)
 - [A backup kept a full store full](backup-keeps-a-full-store-full.md)
@@ -522,6 +531,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [Two frames took the whole farm](two-frames-take-the-farm.md): `coordinator/two_frames_take_the_whole_farm`
+- [Scenes' skies filled a small disk](skies-fill-a-small-disk.md): `coordinator/skies_fill_a_small_disk`
+- [A worker that returned with a smaller disk was filled](replaced-disk-is-filled.md): `coordinator/replaced_disk_is_filled`
+- [With a store, one artist took all the room for tiles](one-artist-fills-a-farm-with-a-store.md): `promises/one_artist_fills_a_farm_with_a_store`
+- [Accepted frames filled the smaller disks](images-fill-small-disks.md): `coordinator/images_fill_small_disks`
+- [Delivered frames filled the queue while the store was down](delivered-frames-fill-the-queue.md): `promises/delivered_frames_fill_the_queue`
 - [Two types were both `ferry::Rank`](two-types-named-rank.md)
 - [A new leader gave a worker's name to its twin](twin-takes-a-name-at-an-election.md)
 - [Large shots took more memory than was set aside](shots-take-more-than-is-set-aside.md)

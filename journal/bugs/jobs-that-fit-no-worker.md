@@ -10,6 +10,6 @@
 
 **Fix.** Every way in goes through `check_fit`, which also counts the workers that are down. A job that is too large is passed over, and in the end fails. See [the design](../one-ledger-of-room.md).
 
-**Test.** `simulator.Room.ARefinementThatFitsNoWorkerIsRefused`, `simulator.RoomWithAStore.AShotThatFitsNoKnownWorkerIsRefusedThoughAllAreDown`, `simulator.RoomWithAStore.AJobTooLargeForTheWorkersThatComeStopsNoOtherAndFails`.
+**Test.** `simulator.Room.ARefinementThatFitsNoWorkerIsRefused`, `simulator.RoomWithAStore.AShotThatFitsNoKnownWorkerIsRefusedThoughAllAreDown`, `simulator.RoomWithAStore.AJobTooLargeForTheWorkersThatComeStopsNoOtherAndIsKept`.
 
 **Cost.** An accepted job can fail, if no workers that the farm knows could ever run it.

@@ -340,7 +340,7 @@ TEST_F(RoomWithAStore, AShotThatFitsNoKnownWorkerIsRefusedThoughAllAreDown) {
   EXPECT_EQ(offer(request).status(), pb::ApiResponse::BAD_INPUT);
 }
 
-TEST_F(RoomWithAStore, AJobTooLargeForTheWorkersThatComeStopsNoOtherAndFails) {
+TEST_F(RoomWithAStore, AJobTooLargeForTheWorkersThatComeStopsNoOtherAndIsKept) {
   lose_all_workers();
   const uint32_t large = submit(frame_with_a_large_shot());
   const uint32_t small = submit(frame(1));
@@ -349,8 +349,8 @@ TEST_F(RoomWithAStore, AJobTooLargeForTheWorkersThatComeStopsNoOtherAndFails) {
   run_for(5min);
   EXPECT_TRUE(job(large).stalled()) << "the larger workers may only be booting";
   run_for(8min);
-  EXPECT_EQ(job(large).state(), pb::JobInfo::FAILED);
-  EXPECT_TRUE(job(large).bad_input());
+  EXPECT_FALSE(has_ended(job(large)));
+  EXPECT_TRUE(job(large).stalled());
 }
 
 TEST(Crunch, EveryJobEndsOnCrampedDisks) {

@@ -219,7 +219,6 @@ uint32_t JobBoard::enter(pb::JobRecord record, const std::shared_ptr<const Bytes
   library_.scenes().at(record.scene()).pin(number);
   record.set_kernel(context_.farm.kernel());
   record.set_id(new_job_id(record, context_.farm.id()));
-  record.set_came_to_no_worker(membership_.writable().empty());
   record.set_submitted_at(context_.runtime.unix_seconds());
   context_.farm.raise_next_job(record.place() + 1);
   note_names(record);

@@ -179,7 +179,7 @@ uint64_t FilmLedger::count_missing_copies() const {
   uint64_t missing = 0;
   boost::container::small_vector<WorkerNumber, 4> workers;
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
-    if (is_stored(index)) continue;
+    if (is_left_to_the_store(index)) continue;
     workers.clear();
     for (const Copy& copy : tiles_[index].copies) workers.push_back(copy.worker);
     missing +=

@@ -38,7 +38,6 @@ void JobRoom::review(const std::map<uint32_t, Job*>& jobs, const std::vector<uin
   break_deadlock(demands, serve_the_first(demands));
   for (const auto& entry : jobs) entry.second->set_room({});
   for (const Demand& demand : demands) demand.job->set_room(demand.room);
-  fail_misfits(demands);
 }
 
 JobRoom::Supply JobRoom::measure() const {
@@ -198,27 +197,6 @@ void JobRoom::give_up_full_domains(uint64_t bytes) const {
   if (rest.size() < copies || context_.disks.room_for_jobs(rest, copies, Measure::kFree) < bytes)
     return;
   for (const WorkerNumber worker : full) context_.disks.note_refusal(worker, one_copy);
-}
-
-// A job that no worker was there to refuse is refused once they have all had time to start. Any
-// other waits for larger workers as long as it would for lost data.
-void JobRoom::fail_misfits(const std::vector<Demand>& demands) {
-  const Instant now = context_.runtime.now();
-  std::map<uint32_t, Instant> misfits;
-  for (const Demand& demand : demands) {
-    Job& job = *demand.job;
-    if (!demand.room.is_too_large || job.is_ending()) continue;
-    const pb::JobRecord& record = job.record();
-    Instant& since = misfits[record.number()] =
-        misfits_.try_emplace(record.number(), now).first->second;
-    const bool is_untried = record.came_to_no_worker() && job.intended().started_at() == 0;
-    if (now - since < (is_untried ? kRecoveryTime : membership_.longest_wait())) continue;
-    since = now;
-    if (const std::string why = why_it_can_never_run(record, &job.scene(), membership_);
-        !why.empty())
-      job.end(pb::JobRecord::FAILED, why, true);
-  }
-  misfits_ = std::move(misfits);
 }
 
 }  // namespace ferry

@@ -46,7 +46,6 @@ class JobRoom {
   const Demand* serve_the_first(std::vector<Demand>& demands) const;
   void break_deadlock(const std::vector<Demand>& demands, const Demand* first);
   void give_up_full_domains(uint64_t bytes) const;
-  void fail_misfits(const std::vector<Demand>& demands);
 
   LeaderContext& context_;
   const Membership& membership_;
@@ -56,7 +55,6 @@ class JobRoom {
   Instant last_moving_ =
       context_.runtime.now();              // When some job last had room, or none waited for it.
   std::map<uint32_t, Instant> sent_back_;  // When each was put last, for blocking the others.
-  std::map<uint32_t, Instant> misfits_;    // Since when each has been too large.
 };
 
 }  // namespace ferry

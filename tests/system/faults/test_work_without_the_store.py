@@ -45,5 +45,4 @@ class Outage(GatedTest):
         self.give_coordinators("--queue", 2)
         self.store.rename(self.away)
         self.ferry("submit", "triangle", *GLANCE, "-o", "out.exr")
-        with self.known_bug("delivered-frames-fill-the-queue", saying="unfinished job"):
-            self.detach("triangle", *GLANCE, "--seed", 1)
+        self.detach("triangle", *GLANCE, "--seed", 1)
