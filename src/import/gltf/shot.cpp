@@ -4,6 +4,7 @@
 #include <map>
 #include <sstream>
 
+#include "base/hash.h"
 #include "geometry/slab.h"
 
 namespace ferry::gltf {
@@ -127,13 +128,34 @@ Light read_light(const Json& json, const Transform& to_world, double scale, Warn
   return light;
 }
 
-// A light that may move cannot be known by where it stands.
-void identify_by_nodes(std::vector<Light>& lights, const std::vector<size_t>& nodes) {
+// A light that may move cannot be known by where it stands, and an export may renumber the nodes.
+// So it goes by its node's name, or failing that by its pose with no animation.
+void identify_by_nodes(std::vector<Light>& lights, const Document& document,
+                       const std::vector<size_t>& nodes) {
+  const auto node_name = [&](size_t i) -> std::string {
+    return document["nodes"].at(nodes[i])["name"].text_or("");
+  };
   std::map<std::string_view, size_t> counts;
-  for (const Light& light : lights) ++counts[light.name];
+  std::map<std::pair<std::string_view, std::string>, size_t> namesakes;
   for (size_t i = 0; i < lights.size(); ++i) {
-    const std::string& name = lights[i].name;
-    if (name.empty() || counts[name] > 1) lights[i].id = fmt::format("{:.200}#{}", name, nodes[i]);
+    ++counts[lights[i].name];
+    ++namesakes[{lights[i].name, node_name(i)}];
+  }
+  Warnings unheard;
+  std::optional<NodeTree> at_rest;
+  std::map<std::string, size_t> equals;
+  for (size_t i = 0; i < lights.size(); ++i) {
+    Light& light = lights[i];
+    if (!light.name.empty() && counts[light.name] == 1) continue;
+    std::string traits = node_name(i);
+    if (traits.empty() || namesakes[{light.name, traits}] > 1) {
+      if (!at_rest) at_rest.emplace(document, ImportOptions(), unheard);
+      const Transform& pose = at_rest->to_world(nodes[i]);
+      for (const Vec3d part : {pose.translation, forward_of(pose)})
+        traits += fmt::format(" {} {} {}", part.x + 0.0, part.y + 0.0, part.z + 0.0);
+    }
+    light.id = fmt::format("{:.200}#{:08x}", light.name, static_cast<uint32_t>(hash_text(traits)));
+    if (const size_t count = ++equals[light.id]; count > 1) light.id += fmt::format("-{}", count);
   }
 }
 
@@ -158,7 +180,8 @@ ImportedShot import_shot(const Document& document, const NodeTree& nodes, Warnin
       carriers.push_back(index);
     }
   }
-  if (document["animations"].size() > 0) identify_by_nodes(imported.shot.lights, carriers);
+  if (document["animations"].size() > 0)
+    identify_by_nodes(imported.shot.lights, document, carriers);
   return imported;
 }
 

@@ -1,0 +1,69 @@
+"""A shot, and a session of `ferry live`, outlast changes to the source file."""
+
+import base64
+import json
+import struct
+import subprocess
+
+from farm import FarmTest
+from harness import FERRY
+from live_session import LiveSession, save_by_rename
+
+FILM = {"resolution": [32, 24], "spp": 2}
+SUNLIT = """LookAt 0 0 4  0 0 0  0 1 0
+Camera "perspective"
+WorldBegin
+LightSource "distant" "point3 from" [0 1 4]
+Shape "trianglemesh" "point3 P" [-9 -6 0  9 -6 0  0 9 0] "integer indices" [0 1 2]
+"""
+
+
+def lamp(x, light=0, **more):
+    return {"translation": [x, 0, 1], "extensions": {"KHR_lights_punctual": {"light": light}}, **more}
+
+
+def gltf(nodes, wall="wall", lights=("lamp",)):
+    """Those nodes, before a wall that moves."""
+    data = struct.pack("<17f", -9, -6, 0, 9, -6, 0, 0, 9, 0, 0, 1, 0, 0, 0, 0, 0.1, 0)
+    nodes = [{"mesh": 0, "name": wall}, {"camera": 0, "translation": [0, 0, 8]}, *nodes]
+    arrays = ((0, 3, "VEC3"), (36, 2, "SCALAR"), (44, 2, "VEC3"))
+    return json.dumps({
+        "asset": {"version": "2.0"},
+        "scenes": [{"nodes": list(range(len(nodes)))}],
+        "nodes": nodes,
+        "cameras": [{"type": "perspective", "perspective": {"yfov": 0.7, "znear": 0.1}}],
+        "materials": [{"name": wall, "pbrMetallicRoughness": {"metallicFactor": 0}}],
+        "meshes": [{"primitives": [{"attributes": {"POSITION": 0}, "material": 0}]}],
+        "buffers": [{"byteLength": len(data), "uri": "data:application/octet-stream;base64," + base64.b64encode(data).decode()}],
+        "bufferViews": [{"buffer": 0, "byteLength": len(data)}],
+        "accessors": [{"bufferView": 0, "byteOffset": at, "componentType": 5126, "count": count, "type": kind} for at, count, kind in arrays],
+        "animations": [{"channels": [{"sampler": 0, "target": {"node": 0, "path": "translation"}}], "samplers": [{"input": 1, "output": 2}]}],
+        "extensionsUsed": ["KHR_lights_punctual"],
+        "extensions": {"KHR_lights_punctual": {"lights": [{"type": "point", "name": name} for name in lights]}},
+    })
+
+
+def light_ids(state):
+    return {light["name"]: light["id"] for group in state["shot"]["groups"] for light in group["lights"]}
+
+
+class ChangedSources(FarmTest):
+    def render(self, source, shot, output="out.exr"):
+        self.ferry("render", source, "--shot", self.write("still.json", json.dumps(shot | FILM)), "-o", output)
+        return output
+
+    def open_live(self, source, *flags):
+        self.start_farm(2)
+        self.file = self.write("shot.json", json.dumps(FILM))
+        arguments = (source, "--shot", self.file, "--farm", self.farm.file, *flags)
+        live = self.enterContext(LiveSession(FERRY, *arguments, cwd=self.folder, stderr=subprocess.DEVNULL))
+        return live, light_ids(live.await_end(1))
+
+    def test_a_twins_edit_stays_with_it_when_nodes_are_added_and_reordered(self):
+        for names in ("abcd", "aaaa", [""] * 4):
+            lamps = [lamp(x, name=name) for x, name in zip((-2, 0, 2, 3), names)]
+            for nodes, output in ((lamps[:3], "old.exr"), (later := [{}, lamps[3], *lamps[1::-1], lamps[2]], "new.exr")):
+                shot = json.loads(self.ferry("shot", self.write("set.gltf", gltf(nodes))).stdout)
+                shot["lights"][-1]["exposure"] = 4
+                self.render(self.write("set.gltf", gltf(later)), shot, output)
+            self.assert_same_image("old.exr", "new.exr")
