@@ -377,7 +377,13 @@ std::string Session::close() {
 // Throws before it has changed anything.
 void Session::adopt(WorkingCopy copy) {
   std::string text = copy.text();
-  LoadedShot next = read_(text);
+  LoadedShot next;
+  try {
+    next = read_(text);
+  } catch (const BadInput&) {
+    if (copy.scene() == shot_.scene->id) throw;
+    next.scene = shot_.scene;
+  }
   if (next.scene->id != copy.scene()) {
     if (!copy.follow_scene(read_)) {
       warn_of(fmt::format("some of the page's changes do not fit the scene; all are in {}",

@@ -22,7 +22,7 @@ void UndoHistory::note_edit(const WorkingCopy& saved, const std::string& text) {
 WorkingCopy UndoHistory::last(const WorkingCopy::Read& read) const {
   WorkingCopy copy = steps_.back().copy;
   for (const FileEdit& edit : steps_.back().later_edits)
-    copy.rebase(edit.before, *edit.after, read);
+    copy.rebase(edit.before, fitted_to_scene(*edit.after, read), read);
   return copy;
 }
 

@@ -101,6 +101,35 @@ bool is_valid_shot(const std::string& text, const WorkingCopy::Read& read) try {
   return false;
 }
 
+std::string fitted_to_scene(std::string text, const WorkingCopy::Read& read) {
+  if (is_valid_shot(text, read)) return text;
+  const Json wanted = parse_json_text(text);
+  Json kept = wanted;
+  std::vector<std::string> parts;
+  // Groups are last, since the others give them their lights.
+  for (const std::string part : {"lights", "emitters", "objects", "materials", "groups"}) {
+    const Json& items = member(wanted, part);
+    if (part == "lights" ? !items.is_object() : !items.is_array()) continue;
+    kept[part].clear();
+    parts.push_back(part);
+  }
+  const auto keep_if_valid = [&](const Path& path, const Json& value) {
+    Json tried = kept;
+    tried[path] = value;
+    if (!is_valid_shot(tried.dump(), read)) return false;
+    kept = std::move(tried);
+    return true;
+  };
+  if (!is_valid_shot(kept.dump(), read)) return text;
+  for (const std::string& part : parts) {
+    if (keep_if_valid(Path() / part, wanted[part])) continue;
+    for (const auto& item : wanted[part].items())
+      keep_if_valid(Path() / part / (part == "lights" ? item.key() : "-"), item.value());
+  }
+  set_json_values(text, to_json_text(kept));
+  return text;
+}
+
 WorkingCopy::WorkingCopy(std::string text, const LoadedShot& loaded) {
   const Shot& shot = loaded.shot;
   Json document = parse_json_text(text);
@@ -173,9 +202,16 @@ bool WorkingCopy::rebase(const WorkingCopy& saved, const std::string& text, cons
   }
   std::string merged = text;
   set_json_values(merged, to_json_text(values));
-  const bool fits = merged == text || is_valid_shot(merged, read);
-  return carry_changes_to(fits ? merged : text, read) && fits && merge.is_complete() &&
+  std::string fitted = edited.scene() == scene() ? merged : fitted_to_scene(merged, read);
+  if (fitted != text && !is_valid_shot(fitted, read)) fitted = text;
+  return carry_changes_to(fitted, read) && fitted == merged && merge.is_complete() &&
          has_merged_all;
+}
+
+bool WorkingCopy::follow_scene(const Read& read) {
+  const std::string fitted = fitted_to_scene(base_->text, read);
+  const bool fits = fitted == base_->text;
+  return carry_changes_to(fitted, read) && fits;
 }
 
 bool WorkingCopy::merge_changes(const Base& before, const Base& after, JsonMerge::Winner winner) {

@@ -37,7 +37,7 @@ class WorkingCopy {
   bool rebase(const WorkingCopy& saved, const std::string& text, const Read& read,
               JsonMerge::Winner winner = JsonMerge::Winner::kTheirs);
   // The scene has been read again, and may have other lights. Returns what `rebase` does.
-  bool follow_scene(const Read& read) { return carry_changes_to(std::string(base_->text), read); }
+  bool follow_scene(const Read& read);
   const std::string& scene() const { return base_->scene; }
   // Gives each value that the patch takes back the one that `saved` has. That matters if this copy
   // has gone back to an earlier file.
@@ -75,5 +75,7 @@ class WorkingCopy {
 };
 
 bool is_valid_shot(const std::string& text, const WorkingCopy::Read& read);
+// A text that was valid over an earlier scene, less its changes to what the scene no longer has.
+std::string fitted_to_scene(std::string text, const WorkingCopy::Read& read);
 
 }  // namespace ferry

@@ -67,3 +67,22 @@ class ChangedSources(FarmTest):
                 shot["lights"][-1]["exposure"] = 4
                 self.render(self.write("set.gltf", gltf(later)), shot, output)
             self.assert_same_image("old.exr", "new.exr")
+
+    def test_undo_and_snapshots_outlast_the_renaming_of_a_changed_light(self):
+        nodes = [lamp(-2), lamp(2, 1)]
+        source = self.write("set.gltf", gltf(nodes, lights=("key", "fill")))
+        live, ids = self.open_live(source)
+        for name in ("key", "fill"):
+            live.change(lights_by_id={ids[name]: {"exposure": 1}})
+        live.await_end(live.ask("add", type="point", target=[0, 0, 0])["edit"])
+        live.ask("snapshot")
+        save_by_rename(source, gltf(nodes, lights=("key", "rim")))
+        state = live.await_state(lambda state: "rim" in light_ids(state))
+        self.assertEqual(set(light_ids(state)), {"key", "rim", "point"})
+        self.assertIn("fill", self.file.with_name("shot.unsaved.json").read_text())
+        for _ in range(3):
+            state = live.ask("undo")
+        self.assertFalse(state["unsaved"])
+        live.ask("restore", snapshot=1)
+        live.ask("save")
+        self.assertEqual(set(json.loads(self.file.read_text())["lights"]), {"key", "point"})
