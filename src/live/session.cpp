@@ -304,7 +304,7 @@ void Session::save(const std::string& name) {
     if (fs::exists(fs::symlink_status(path))) throw BadInput("there is a {} already", name);
     return write_new_file(path, bytes_of(text));
   }
-  if (!file_error_.empty() && !has_file_gone_)
+  if (!file_error_.empty() && !has_file_gone_ && file_.text() != saved_.text())
     throw BadInput(
         "saving would undo what you have typed in the file; mend that first, or save a copy");
   file_.save(text);

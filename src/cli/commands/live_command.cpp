@@ -1,3 +1,5 @@
+#include <atomic>
+#include <mutex>
 #include <thread>
 
 #include "base/system/notes.h"
@@ -21,6 +23,8 @@ namespace ferry {
 namespace {
 
 constexpr std::chrono::milliseconds kPollPeriod{10};
+constexpr std::chrono::seconds kFirstPause{1};
+constexpr std::chrono::seconds kLongestPause{30};
 
 struct LiveOptions {
   std::string scene;
@@ -42,12 +46,33 @@ class SessionScene {
 
   const SceneOutline& outline() const { return outline_; }
   void mark_stale() { is_stale_ = is_source_; }
-  // Whether the source has been saved. Each save is reported once.
-  bool poll() {
-    const uint64_t now = is_source_ ? stamp() : 0;
-    if (now == 0 || now == stamp_) return false;
+  // Pushes the source if it has been saved, and again later if the fault was not the source's. It
+  // may take long, so it alone is called without the session's lock.
+  void push_if_saved() {
+    if (!is_source_) return;
+    const std::lock_guard lock(finding_);
+    const uint64_t now = stamp();
+    if (now == 0 || (now == stamp_ && FarmClient::Clock::now() < retry_at_)) return;
+    pause_ = now == stamp_ ? std::min(2 * pause_, kLongestPause) : kFirstPause;
     stamp_ = now;
-    mark_stale();
+    retry_at_ = kNever;
+    try {
+      pushed_ = fetch(import_);
+      trouble_ = nullptr;
+    } catch (const BadInput&) {
+      trouble_ = std::current_exception();
+    } catch (const std::exception&) {
+      trouble_ = std::current_exception();
+      retry_at_ = FarmClient::Clock::now() + pause_;
+    }
+    has_news_ = true;
+  }
+  // Whether a saved source has been pushed. Throws why it could not be. Each is reported once.
+  bool poll() {
+    const std::unique_lock lock(finding_, std::try_to_lock);
+    if (!lock.owns_lock() || !std::exchange(has_news_, false)) return false;
+    if (pushed_) take(std::move(*pushed_));
+    if (trouble_) std::rethrow_exception(trouble_);
     return true;
   }
 
@@ -65,11 +90,31 @@ class SessionScene {
   }
 
  private:
+  static constexpr auto kNever = FarmClient::Clock::time_point::max();
+
+  struct Found {
+    SceneOutline outline;
+    std::shared_ptr<const LiveScene> scene;
+  };
+
   uint64_t stamp() const { return Stamp::of_file(options_.scene).exact; }
 
-  // Only this gives up on a silent farm. Otherwise an outage of any length is waited out.
   void find(const ImportOptions& import) {
+    const std::lock_guard lock(finding_);
     is_stale_ = false;  // If this fails, the artist goes on with the scene as it was.
+    take(fetch(import));
+    import_ = import;
+    trouble_ = nullptr;
+  }
+
+  void take(Found found) {
+    outline_ = std::move(found.outline);
+    scene_ = std::move(found.scene);
+    pushed_.reset();
+  }
+
+  // Only this gives up on a silent farm. Otherwise an outage of any length is waited out.
+  Found fetch(const ImportOptions& import) {
     FarmClient farm = options_.farm.connect();
     const auto check = [&](std::span<const NamedShot> shots) { options_.shot.file(shots); };
     SceneOutline found = is_source_ || is_local_scene(options_.scene)
@@ -82,21 +127,27 @@ class SessionScene {
                              : find_on_farm(farm, options_.farm, options_.scene);
     if (found.is_removed && !is_local_scene(options_.scene))
       throw BadInput("scene {} has been removed, and takes no new job", found.id);
-    scene_ = std::make_shared<const LiveScene>(
+    auto scene = std::make_shared<const LiveScene>(
         LiveScene{found.id, found.name, found.source, found.names.objects,
                   sampled_emitters(*FarmBlobSource(farm, found.index).index())});
-    outline_ = std::move(found);
-    import_ = import;
+    return {std::move(found), std::move(scene)};
   }
 
   const LiveOptions& options_;
   const bool is_source_ = is_local_source(options_.scene);
   uint64_t stamp_ = is_source_ ? stamp() : 0;
-  bool is_animated_ = false;
+  std::atomic<bool> is_animated_ = false;
   bool is_stale_ = false;
   ImportOptions import_;  // With which it was last read.
   SceneOutline outline_;
   std::shared_ptr<const LiveScene> scene_;
+
+  std::mutex finding_;  // It is held for each `fetch`, to change `import_`, and for all below.
+  FarmClient::Clock::time_point retry_at_ = kNever;
+  std::chrono::seconds pause_ = kFirstPause;
+  bool has_news_ = false;
+  std::optional<Found> pushed_;
+  std::exception_ptr trouble_;
 };
 
 Session::Options session_options(const LiveOptions& options, SessionScene& scene) {
@@ -128,12 +179,14 @@ Session::Options session_options(const LiveOptions& options, SessionScene& scene
           label};
 }
 
-[[noreturn]] void serve(Session& session, LiveServer& server, const std::filesystem::path& file) {
+[[noreturn]] void serve(SessionScene& scene, Session& session, LiveServer& server,
+                        const std::filesystem::path& file) {
   print_note("Open this in a browser. Each save of {} renders again, and Ctrl-C ends it.\n",
              file.string());
   fmt::print("{}\n", server.url());
   std::fflush(stdout);
   while (true) {
+    scene.push_if_saved();
     for (const std::string& warning : session.poll_file()) print_note("warning: {}\n", warning);
     server.release_old_waiters();
     std::this_thread::sleep_for(kPollPeriod);
@@ -152,7 +205,7 @@ void live(const LiveOptions& options) {
   };
   const OnInterruption farewell(close);
   try {
-    serve(session, server, file);
+    serve(scene, session, server, file);
   } catch (...) {
     close();
     throw;

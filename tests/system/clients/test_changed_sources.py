@@ -86,3 +86,19 @@ class ChangedSources(FarmTest):
         live.ask("restore", snapshot=1)
         live.ask("save")
         self.assertEqual(set(json.loads(self.file.read_text())["lights"]), {"key", "point"})
+
+    def test_a_source_that_cannot_be_pushed_blocks_no_save_and_is_tried_again(self):
+        source = self.write("set.gltf", gltf([lamp(0)]))
+        live, _ = self.open_live(source, "--patience", 15)
+        live.change(camera={"fov": 21})
+        save_by_rename(source, "{")
+        broken = live.await_state(lambda state: state["file_error"])["file_error"]
+        live.ask("save")
+        self.assertEqual(json.loads(self.file.read_text())["camera"], {"fov": 21})
+
+        self.farm.down()
+        save_by_rename(source, gltf([lamp(0)], lights=("rim",)))
+        live.await_state(lambda state: state["file_error"] not in ("", broken))
+        self.farm.up("--workers", 2)
+        state = live.await_state(lambda state: "rim" in light_ids(state))
+        self.assertEqual(state["file_error"], "")
