@@ -87,7 +87,11 @@ bool ShotText::is_complete() const {
          !has("base") && !has(kPrintedKey) && (has("source_shutter") || !has("shutter"));
 }
 
-bool ShotText::has_any_keys() const { return has_keyed_light_ || has_keys(outline()); }
+bool ShotText::has_any_keys() const {
+  Json values = outline();
+  if (values.is_object()) values.erase(std::string(kPrintedKey));
+  return has_keyed_light_ || has_keys(values);
+}
 
 bool ShotText::is_animated() const {
   constexpr std::array kSeen{"camera",  "fog",       "lights",  "emitters",     "groups",

@@ -462,6 +462,8 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     if (document[part].contains("keys")) note_groups(document[part]);
     std::for_each(document[part].begin(), document[part].end(), note_groups);
   }
+  // Its checksums go by names, of which one may be "keys".
+  if (document.is_object()) document.erase(std::string(kPrintedKey));
   if (frame) document = at_frame(document, *frame, place);
   const bool has_named_lights = document.contains("lights") && document["lights"].is_object();
   const Json named_lights = has_named_lights ? std::move(document["lights"]) : Json();
@@ -474,7 +476,6 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   Shot shot = base ? find_base(*base) : defaults;
   std::string schema;  // For editors, which then check and complete the file.
   object("$schema", schema, {});
-  object.find(kPrintedKey);
   if (document.contains("shutter") && document.contains("camera"))
     forget_motion(document["camera"], shot.camera.motion);
   read_settings(document, object, shot);

@@ -102,3 +102,10 @@ class ChangedSources(FarmTest):
         self.farm.up("--workers", 2)
         state = live.await_state(lambda state: "rim" in light_ids(state))
         self.assertEqual(state["file_error"], "")
+
+    def test_a_print_may_have_an_object_or_a_material_named_keys(self):
+        source = self.write("piano.gltf", gltf([lamp(0)], wall="keys"))
+        self.render(source, {}, "plain.exr")
+        for flag in ("--objects", "--materials"):
+            printed = json.loads(self.ferry("shot", source, flag).stdout)
+            self.assert_same_image(self.render(source, printed), "plain.exr")
