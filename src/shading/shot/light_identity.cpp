@@ -15,6 +15,17 @@ std::string id_from(const Light& light, std::string_view traits) {
                      static_cast<uint32_t>(hash_text(traits)));
 }
 
+// Suns and skies have no place, and spots may share one.
+std::string stance_of(const Light& light) {
+  const auto text = [](Vec3d v) { return fmt::format(" {} {} {}", v.x, v.y, v.z); };
+  std::string stance = std::to_string(light.source.index()) + text(place_of(light));
+  if (const auto* sun = std::get_if<DistantLight>(&light.source)) stance += text(sun->direction);
+  if (const auto* spot = std::get_if<SpotLight>(&light.source)) stance += text(spot->direction);
+  if (const auto* sky = std::get_if<EnvironmentLight>(&light.source))
+    stance += sky->image.empty() ? "" : " image";
+  return stance;
+}
+
 std::vector<Light*> with_no_key_of_their_own(std::vector<Light>& lights) {
   std::unordered_map<std::string_view, size_t> counts;
   for (const Light& light : lights) ++counts[key_of(light)];
@@ -29,11 +40,8 @@ std::vector<Light*> with_no_key_of_their_own(std::vector<Light>& lights) {
 }  // namespace
 
 void identify_lights(std::vector<Light>& lights) {
-  for (Light* light : with_no_key_of_their_own(lights)) {
-    const Vec3d at = place_of(*light);
-    light->id =
-        id_from(*light, fmt::format("{} {} {} {}", light->source.index(), at.x, at.y, at.z));
-  }
+  for (Light* light : with_no_key_of_their_own(lights))
+    light->id = id_from(*light, stance_of(*light));
   std::unordered_map<std::string, size_t> equals;
   for (Light* light : with_no_key_of_their_own(lights)) {
     light->id = id_from(*light, light_to_json(*light));

@@ -109,3 +109,13 @@ class ChangedSources(FarmTest):
         for flag in ("--objects", "--materials"):
             printed = json.loads(self.ferry("shot", source, flag).stdout)
             self.assert_same_image(self.render(source, printed), "plain.exr")
+
+    def test_a_second_sun_leaves_the_first_its_id(self):
+        live, ids = self.open_live(self.write("set.pbrt", SUNLIT))
+        live.change(lights_by_id={light: {"exposure": 1} for light in ids.values()})
+        live.ask("save")
+        second = 'LightSource "distant" "point3 from" [3 1 4]\n'
+        self.render(self.write("two.pbrt", SUNLIT + second), json.loads(self.file.read_text()))
+        printed = json.loads(self.ferry("shot", "two.pbrt").stdout)
+        printed["lights"][0]["exposure"] = 1
+        self.assert_same_image("out.exr", self.render("two.pbrt", printed, "right.exr"))
