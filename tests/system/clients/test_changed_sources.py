@@ -119,3 +119,8 @@ class ChangedSources(FarmTest):
         printed = json.loads(self.ferry("shot", "two.pbrt").stdout)
         printed["lights"][0]["exposure"] = 1
         self.assert_same_image("out.exr", self.render("two.pbrt", printed, "right.exr"))
+
+    def test_a_bake_gives_the_very_frame_that_was_baked(self):
+        self.ferry("bake", self.write("set.gltf", gltf([lamp(0)])), "--time", 7, "-o", "baked")
+        with self.known_bug("baked-frame-is-refused"):
+            self.ferry("render", "baked", "--resolution", "8x8", "--frames", 7, "-o", "#.exr")
