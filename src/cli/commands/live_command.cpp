@@ -70,7 +70,8 @@ class SessionScene {
   // Whether a saved source has been pushed. Throws why it could not be. Each is reported once.
   bool poll() {
     const std::unique_lock lock(finding_, std::try_to_lock);
-    if (!lock.owns_lock() || !std::exchange(has_news_, false)) return false;
+    if (!lock.owns_lock() || !has_news_) return false;
+    has_news_ = false;
     if (pushed_) take(std::move(*pushed_));
     if (trouble_) std::rethrow_exception(trouble_);
     return true;
