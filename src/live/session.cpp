@@ -304,7 +304,7 @@ void Session::save(const std::string& name) {
     if (fs::exists(fs::symlink_status(path))) throw BadInput("there is a {} already", name);
     return write_new_file(path, bytes_of(text));
   }
-  if (!file_error_.empty() && !has_file_gone_)
+  if (!file_error_.empty() && !has_file_gone_ && file_.text() != saved_.text())
     throw BadInput(
         "saving would undo what you have typed in the file; mend that first, or save a copy");
   file_.save(text);
@@ -377,7 +377,13 @@ std::string Session::close() {
 // Throws before it has changed anything.
 void Session::adopt(WorkingCopy copy) {
   std::string text = copy.text();
-  LoadedShot next = read_(text);
+  LoadedShot next;
+  try {
+    next = read_(text);
+  } catch (const BadInput&) {
+    if (copy.scene() == shot_.scene->id) throw;
+    next.scene = shot_.scene;
+  }
   if (next.scene->id != copy.scene()) {
     if (!copy.follow_scene(read_)) {
       warn_of(fmt::format("some of the page's changes do not fit the scene; all are in {}",
