@@ -6,6 +6,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
+- [`--frames` of a bake is refused even where its pose is the one that is meant](baked-frame-is-refused.md): `break-shots/right_frames_are_refused`
 - [`timeCodesPerSecond = 0` spins for ever](zero-time-codes-a-second-hangs.md): `public/zero_time_codes_a_second_hangs`
 - [One worker that reaches no gateway stalls all pushes](worker-without-gateway-stalls-pushes.md): `known/worker_without_gateway_stalls_pushes`
 - [A rectangle that widens within the shutter also widens its cone](widening-light-widens-its-cone.md): `render/widening_light_widens_its_cone`
@@ -97,6 +98,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [Undo stuck once the source renamed a changed light](live-undo-sticks-after-a-source-save.md): `break-shots/live_undo_sticks_after_a_source_save`
 - [One small disk in a rack stopped all repairs](small-disk-stops-repairs.md): `coordinator/small_disk_in_a_rack_stops_repairs`
 - [A queue of frames stopped the handover of last copies](queue-blocks-handover.md): `coordinator/queue_blocks_handover`
 - [A worker that got SIGTERM while it started handed nothing over](notice-at-start.md): `worker/notice_at_start_kills_the_worker`
@@ -177,6 +179,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [A glTF twin's edit went to another lamp](gltf-twins-swap-edits.md): `break-shots/gltf_twins_swap_edits`
 - [A nest that was both wide and large was misplaced](wide-nest-is-misplaced.md): `known/wide_nest_is_misplaced`
 - [A mesh light in a group went dark as it turned about two axes](tumbling-mesh-light-goes-dark.md): `render/tumbling_mesh_light_goes_dark`
 - [A moving instance's blocker ran ahead of its lamp](moving-instance-misplaces-blocker.md): `render/moving_instance_misplaces_its_blocker`
@@ -531,6 +534,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [A source that could not be pushed blocked Save](unpushed-source-blocks-save.md): `break-shots/live_drops_a_source_saved_in_an_outage`
+- [A second sun broke a shot that `ferry live` had saved](second-sun-breaks-a-shot.md): `break-shots/second_sun_breaks_a_saved_shot`
+- [A print was refused if an object or a material was named `keys`](print-of-keys-is-refused.md): `break-shots/print_of_a_piano_is_refused`
 - [Two frames took the whole farm](two-frames-take-the-farm.md): `coordinator/two_frames_take_the_whole_farm`
 - [Scenes' skies filled a small disk](skies-fill-a-small-disk.md): `coordinator/skies_fill_a_small_disk`
 - [A worker that returned with a smaller disk was filled](replaced-disk-is-filled.md): `coordinator/replaced_disk_is_filled`

@@ -8,8 +8,8 @@
 
 **Cause.** Only a plain submit was checked, and only against the workers that were up.
 
-**Fix.** Every way in goes through `check_fit`, which also counts the workers that are down. A job that is too large is passed over, and in the end fails. See [the design](../one-ledger-of-room.md).
+**Fix.** Every way in goes through `check_fit`, which also counts the workers that are down. A job that is too large is passed over, and waits for larger workers. At first it failed in the end, which would have dropped the accepted jobs of a farm that was scaled down for a while. See [the design](../one-ledger-of-room.md).
 
 **Test.** `simulator.Room.ARefinementThatFitsNoWorkerIsRefused`, `simulator.RoomWithAStore.AShotThatFitsNoKnownWorkerIsRefusedThoughAllAreDown`, `simulator.RoomWithAStore.AJobTooLargeForTheWorkersThatComeStopsNoOtherAndIsKept`.
 
-**Cost.** An accepted job can fail, if no workers that the farm knows could ever run it.
+**Cost.** Such a job keeps its place in the queue until it runs or is cancelled.
