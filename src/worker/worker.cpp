@@ -110,7 +110,6 @@ class Worker::Parts {
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kDenoise: return denoising_.serve(request.denoise(), respond);
       case pb::Request::kSteal: return respond(scheduler_.serve(request.steal()));
-      case pb::Request::kTakeOver: return respond(scheduler_.serve(request.take_over()));
       case pb::Request::kBake:
         bakes_.set_reserve(request.reserve());
         return bakes_.serve(std::move(*request.mutable_bake()), respond,

@@ -125,7 +125,6 @@ struct WorkerParts {
                time_for_pages,
                [respond, pages = serve_pages(request.read_pages())] { respond(pages); });
          }
-         if (request.has_take_over()) return respond(scheduler.serve(request.take_over()));
          if (!request.has_steal()) return storage.serve(std::move(request), respond);
          ++steals_heard;
          respond(scheduler.serve(request.steal()));

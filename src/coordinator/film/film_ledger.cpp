@@ -8,7 +8,6 @@ namespace ferry {
 namespace {
 
 constexpr double kPathsWorthASlowThread = 32'768;  // Eight pieces.
-constexpr size_t kMostFormerKeepers = 8;
 
 // The order of the patches. Neighbours need the same replicas and steal from each other, so the
 // workers of one machine or rack are put together.
@@ -460,21 +459,6 @@ WorkerNumber FilmLedger::storer_of(uint32_t tile) const {
   return able != keepers.end() ? *able : keepers[0];
 }
 
-// A keeper's work is not waited for if it is in trouble, or has got nowhere while others have.
-void FilmLedger::note_move(Tile& tile) const {
-  Lineage& lineage = tile.lineage;
-  if (tile.keepers[0] == kNoWorker || (!lineage.empty() && lineage.back() == tile.keepers[0]))
-    return;
-  const auto is_no_former = [&](WorkerNumber worker) {
-    return worker == tile.keepers[0] || !membership_.is_up(worker) ||
-           !membership_[worker].hindrance.empty() ||
-           (is_started() && shunned_.contains(worker) && membership_.speed(worker) == 1);
-  };
-  lineage.erase(std::remove_if(lineage.begin(), lineage.end(), is_no_former), lineage.end());
-  if (lineage.size() > kMostFormerKeepers) lineage.erase(lineage.begin());
-  lineage.push_back(tile.keepers[0]);
-}
-
 void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_traced) {
   assignments_.resize(membership_.size());
   std::vector<std::vector<Duty>> all_duties(assignments_.size());
@@ -488,7 +472,6 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
   for (const uint32_t index : patches_.order()) {
     Tile& tile = tiles_[index];
     promise_room(tile);
-    note_move(tile);
     const bool has_spares = std::exchange(tile.has_spares, false);
     const Copy inherited = inheritance(refined, index);
     const bool inherits = inherited.samples > 0;
@@ -603,8 +586,6 @@ void FilmLedger::plan_for(WorkerNumber worker, uint64_t since, pb::JobPlan& plan
     tile.set_inherited(duty.inherited);
     tile.set_is_spare(duty.is_spare);
     tile.set_is_to_store(duty.is_to_store);
-    if (const Lineage& lineage = tiles_[duty.tile].lineage; duty.duty == pb::TilePlan::FIRST)
-      tile.mutable_formers()->Add(lineage.begin(), lineage.end() - 1);
     if (duty.pack != 0) tile.set_source_in_store(inherited_packs_.at(duty.tile));
   }
 }

@@ -110,11 +110,8 @@ class FilmLedger {
 
     friend bool operator==(const Copy&, const Copy&) = default;
   };
-  // The first keepers that plans have named, the latest last.
-  using Lineage = boost::container::small_vector<WorkerNumber, 4>;
   struct Tile {
-    CopySet keepers;  // The first has it traced.
-    Lineage lineage;
+    CopySet keepers;                                 // The first has it traced.
     bool has_spares = false;                         // Until the next `publish`.
     boost::container::small_vector<Copy, 4> copies;  // Usually two keepers, with two states each.
   };
@@ -151,7 +148,6 @@ class FilmLedger {
   bool lacks_a_third_copy(const Tile& tile, uint32_t samples) const;
   CopySet choose_keepers(uint32_t place, bool wait_for_the_absent) const;
   void promise_room(const Tile& tile);
-  void note_move(Tile& tile) const;
   double excess_on(const Tile& tile, WorkerNumber worker) const;
   void take_allowance(const Tile& tile);
   // The recorded state, if only workers with notice have it.

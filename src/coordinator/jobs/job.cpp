@@ -15,7 +15,6 @@ constexpr Duration kLastRecordPeriod = 100ms;
 constexpr double kLastSeconds = 2;
 constexpr Duration kPublishPeriod = 100ms;
 constexpr double kNearlyDone = 0.95;
-constexpr uint64_t kPathsBetweenDeals = 16'384;  // For each home: four pieces.
 constexpr size_t kMaxShotBytesInAPlan = 16 * kKilobyte;
 
 // A shot that has only the job's numbers of tiles and samples, which is enough to keep its copies.
@@ -263,26 +262,15 @@ bool Job::review_keepers() {
     dealt_at_ = now;
     changed = true;
   }
-  // A worker that has joined gets a patch. When one leaves, only its own tiles move. A deal may
-  // move any tile, so those that keep coming back only steal until the job has got on.
-  const size_t homes = membership_.homes().size();
-  const bool may_deal =
-      dealt_to_.empty() || homes >= homes_for_a_deal_ || film_->paths_left() < paths_for_a_deal_;
-  if (tracing_ && may_deal && !std::ranges::includes(dealt_to_, membership_.homes())) {
-    dealt_to_ = membership_.homes();
-    homes_for_a_deal_ = 2 * homes;
-    paths_for_a_deal_ = film_->paths_left() - min(film_->paths_left(), kPathsBetweenDeals * homes);
+  // A worker that has joined gets a patch. When one leaves, only its own tiles move.
+  if (tracing_ && !std::ranges::includes(dealt_to_, membership_.homes())) {
     if (!was_ever_dealt()) dealt_at_ = now;
     left_out_ = film_->too_slow_to_help();
     film_->deal();
     changed = true;
   }
   if (!tracing_ && !dealt_to_.empty()) changed = true;
-  if (changed) {
-    std::erase_if(dealt_to_, [&](WorkerNumber worker) {
-      return !tracing_ || !std::ranges::binary_search(membership_.homes(), worker);
-    });
-  }
+  dealt_to_ = tracing_ ? membership_.homes() : std::vector<WorkerNumber>{};
   if (tracing_) stalls_.review(*film_, effort());
   std::set<WorkerNumber> shunned = stalls_.shunned();
   if (tracing_ && shunned.empty()) shunned = left_out_;

@@ -249,9 +249,6 @@ class Job {
   std::vector<BlobId> endangered_;  // As in JobPlan.
 
   std::vector<WorkerNumber> dealt_to_;
-  // Tiles are dealt again only once the farm has so many homes, or the job so few paths left.
-  size_t homes_for_a_deal_ = 0;
-  uint64_t paths_for_a_deal_ = 0;
   std::set<WorkerNumber> left_out_;  // They lacked the speed for its tiles at the last dealing.
   Instant dealt_at_;                 // When its tiles were first dealt.
   uint64_t membership_revision_ = 0;

@@ -68,7 +68,6 @@ void JobStats::describe(uint32_t job, pb::JobReport& report) const {
   counters.set_speculated_paths(own.speculated_paths);
   counters.set_busy_microseconds(static_cast<uint64_t>(own.busy.count()));
   counters.set_finished_paths(own.finished_paths);
-  counters.set_discarded_paths(own.discarded_paths);
   counters.set_peak_bytes(own.peak_bytes);
   counters.set_silent_pieces(own.silent_pieces);
   counters.set_broken_links(own.links.broken_links);

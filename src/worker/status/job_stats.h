@@ -29,7 +29,6 @@ struct JobCounters {
   uint64_t stolen_paths = 0;
   uint64_t speculated_paths = 0;
   uint64_t finished_paths = 0;
-  uint64_t discarded_paths = 0;
   uint64_t peak_bytes = 0;
   uint64_t silent_pieces = 0;
   LinkTroubles links;

@@ -41,16 +41,11 @@ void FilmKeeper::apply(const pb::JobPlan& plan) {
       if (old != film.tiles.end() && old->tile() == tile.tile()) *old = tile;
     }
   } else {
-    Film next{.tiles = {plan.tiles().begin(), plan.tiles().end()},
-              .arrivals = std::move(film.arrivals)};
-    std::ranges::sort(next.tiles, {}, &pb::TilePlan::tile);
+    film = {.tiles = {plan.tiles().begin(), plan.tiles().end()}};
+    std::ranges::sort(film.tiles, {}, &pb::TilePlan::tile);
     for (const pb::TilePlan& tile : plan.tiles()) {
-      if (tile.duty() != pb::TilePlan::FIRST) continue;
-      next.own.push_back(tile.tile());
-      if (!tile.formers().empty() && !is_own(plan.job(), tile.tile()))
-        next.arrivals.insert(tile.tile());
+      if (tile.duty() == pb::TilePlan::FIRST) film.own.push_back(tile.tile());
     }
-    film = std::move(next);
   }
   film.refines = plan.refines();
   film.samples = plan.tracing() ? plan.samples() : 0;
@@ -81,23 +76,6 @@ std::span<const uint32_t> FilmKeeper::own_tiles(JobId job) const {
   const auto film = films_.find(job);
   if (film == films_.end()) return {};
   return film->second.own;
-}
-
-bool FilmKeeper::is_own(JobId job, uint32_t tile) const {
-  const pb::TilePlan* plan = plan_of(job, tile);
-  return plan != nullptr && plan->duty() == pb::TilePlan::FIRST;
-}
-
-FilmKeeper::Arrivals FilmKeeper::take_arrivals(JobId job) {
-  const auto film = films_.find(job);
-  if (film == films_.end()) return {};
-  Arrivals arrivals;
-  for (const uint32_t tile : std::exchange(film->second.arrivals, {})) {
-    if (!is_own(job, tile)) continue;
-    for (const uint32_t former : plan_of(job, tile)->formers())
-      arrivals[static_cast<WorkerNumber>(former)].push_back(tile);
-  }
-  return arrivals;
 }
 
 uint32_t FilmKeeper::progress(JobId job, uint32_t tile) const {

@@ -15,8 +15,6 @@ namespace ferry {
 // starts each tile by fetching the other job's last state.
 class FilmKeeper {
  public:
-  using Arrivals = std::map<WorkerNumber, std::vector<uint32_t>>;  // Tiles, by their former keeper.
-
   FilmKeeper(const WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change);
 
   void apply(const pb::JobPlan& plan);
@@ -26,9 +24,6 @@ class FilmKeeper {
 
   // Returns the tiles that this worker is first keeper of, in the order of the plan.
   std::span<const uint32_t> own_tiles(JobId job) const;
-  bool is_own(JobId job, uint32_t tile) const;
-  // Returns those that have come from other first keepers since the last call.
-  Arrivals take_arrivals(JobId job);
   // The sample count at which the tile's next unit starts: that of the furthest state that is here
   // or is being fetched.
   uint32_t progress(JobId job, uint32_t tile) const;
@@ -60,7 +55,6 @@ class FilmKeeper {
   struct Film {
     std::vector<pb::TilePlan> tiles;  // Sorted by tile number.
     std::vector<uint32_t> own;
-    std::set<uint32_t> arrivals;
     JobId refines = 0;
     uint32_t samples = 0;
     uint32_t goal = 1;  // The count that its tiles are next to reach: 1, and then `samples`.

@@ -64,10 +64,7 @@ Home::Home(const WorkerContext& context, JobStats& stats, JobLoader& loader,
 void Home::review() {
   for (auto next = tasks_.begin(); next != tasks_.end();) {
     const auto task = next++;
-    const Task& own = task->second;
-    if (is_wanted(own.piece)) continue;
-    stats_.counters(own.ticket.job).discarded_paths += own.attempt.paths_started();
-    close(task);
+    if (!is_wanted(task->second.piece)) close(task);
   }
   std::erase_if(holdings_, [&](const auto& entry) {
     return entry.second.tasks == 0 && !loader_.is_planned(entry.first);

@@ -2,7 +2,6 @@
 
 #include "protocol/control.pb.h"
 #include "protocol/terms.h"
-#include "store/byte_stream.h"
 
 namespace ferry {
 
@@ -29,14 +28,6 @@ struct Piece {
     piece.set_top(top);
     piece.set_rows(rows);
     piece.set_age(age);
-  }
-  pb::TracedPiece with(const TileSums& sums) const {
-    Bytes encoded;
-    put_tile(encoded, sums);
-    pb::TracedPiece traced;
-    write(*traced.mutable_piece());
-    traced.set_sums(encoded.data(), encoded.size());
-    return traced;
   }
 
   // Whether the piece lies within the shot. The methods below require that it does.

@@ -22,9 +22,6 @@ constexpr int kLateness = 3;
 constexpr Duration kFirstStolenTime = 500ms;
 constexpr Duration kLeastStolenTime = 80ms;
 constexpr Duration kMostStolenTime = 4s;
-constexpr Duration kMostPresumedTime = 30s;
-
-constexpr Duration kWaitForASuccessor = 20s;
 
 }  // namespace
 
@@ -40,8 +37,6 @@ TileScheduler::TileScheduler(const WorkerContext& context, JobStats& stats, cons
 void TileScheduler::review() {
   shelve_units_of_stopped_jobs();
   next_units_.clear();
-  held_units_.clear();
-  moves_.forget_jobs_if([&](JobId job) { return !loader_.is_planned(job_number(job)); });
   for (const JobId job : loader_.planned()) {
     if (const LoadedJob* loaded = loader_.ready(job_number(job))) plan_units(*loaded);
   }
@@ -84,7 +79,6 @@ void TileScheduler::plan_units(const LoadedJob& job) {
   const auto is_its_own = [&](const auto& entry) { return entry.first.job == job.id; };
   std::ranges::copy_if(shelf_, std::inserter(units_, units_.end()), is_its_own);
   std::erase_if(shelf_, is_its_own);
-  moves_.ask_formers(job.id, keeper_.take_arrivals(job.id));
 
   const Shot& shot = job.frame->shot;
   const std::span<const uint32_t> tiles = keeper_.own_tiles(job.id);
@@ -92,51 +86,20 @@ void TileScheduler::plan_units(const LoadedJob& job) {
   for (uint32_t position = 0; position < tiles.size(); ++position) {
     TileStateName next{job.id, tiles[position], keeper_.progress(job.id, tiles[position])};
     for (; units_.contains(next); next.samples = units_.at(next).end) in_line.insert(next);
-    if (next.samples < shot.samples && next.tile < film_tiles(shot.window()).count())
-      line_up({{job.id, pass_of(next.samples, shot.samples)}, position, next.tile, next.samples});
+    if (next.samples < shot.samples && next.tile < film_tiles(shot.window()).count()) {
+      next_units_.insert(
+          {{job.id, pass_of(next.samples, shot.samples)}, position, next.tile, next.samples});
+    }
   }
   // Drop the units that do not follow on from any state here. They could never be committed.
-  const Instant now = context_.runtime.now();
-  for (auto next = units_.lower_bound({job.id}); next != units_.end() && is_its_own(*next);) {
-    const auto entry = next++;
-    auto& [from, unit] = *entry;
-    if (keeper_.is_own(job.id, from.tile)) {
-      unit.orphaned_at.reset();
-    } else if (!unit.orphaned_at) {
-      unit.orphaned_at = now;
-    }
-    unit.is_held = unit.orphaned_at || moves_.is_held(job.id, from.tile);
-    if (unit.committing || in_line.contains(from)) continue;
-    if (unit.orphaned_at && is_worth_keeping(from, unit)) continue;
-    const bool was_passed_on = moves_.successor_of(from.job, from.tile) != nullptr;
-    for (uint32_t index = 0; index < unit.slots.size(); ++index) {
-      if (unit.slots[index].is_done && !was_passed_on) discard(piece_of(from, unit, index));
-    }
-    units_.erase(entry);
-  }
-}
-
-std::set<TileScheduler::NextUnit>& TileScheduler::line_of(JobId job, uint32_t tile) {
-  return moves_.is_held(job, tile) ? held_units_ : next_units_;
-}
-
-// The tile may move again, so its units stay for the next keeper too, unless they are in the way.
-bool TileScheduler::is_worth_keeping(const TileStateName& from, const Unit& orphan) const {
-  if (keeper_.progress(from.job, from.tile) > from.samples) return false;
-  const Duration age = context_.runtime.now() - *orphan.orphaned_at;
-  if (age >= kWaitForASuccessor && moves_.successor_of(from.job, from.tile) == nullptr)
-    return false;
-  return age < moves_.patience() || !is_half_the_room(units_.size(), units_.size() * orphan.bytes);
-}
-
-bool TileScheduler::is_half_the_room(uint64_t units, uint64_t bytes) const {
-  return 2 * units >= kUnitsPerThread * context_.options.threads ||
-         2 * bytes >= context_.budget.units / 4;
+  std::erase_if(units_, [&](const auto& entry) {
+    return entry.first.job == job.id && !entry.second.committing && !in_line.contains(entry.first);
+  });
 }
 
 void TileScheduler::commit_traced() {
   for (auto& [from, unit] : units_) {
-    if (unit.committing || unit.orphaned_at || !std::ranges::all_of(unit.slots, &Slot::is_done) ||
+    if (unit.committing || !std::ranges::all_of(unit.slots, &Slot::is_done) ||
         !keeper_.can_commit(from)) {
       continue;
     }
@@ -222,7 +185,7 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, WorkRank
       best = choice;
   };
   for (const auto& [from, unit] : units_) {
-    if (from.job != bound.job || unit.is_held) continue;
+    if (from.job != bound.job) continue;
     for (uint32_t index = 0; index < unit.slots.size(); ++index) {
       if (unit.slots[index].is_done) continue;
       if (unit.slots[index].times_given == 0) {
@@ -245,16 +208,9 @@ bool TileScheduler::is_overdue(const Slot& slot, Taker taker) const {
   // The keeper's own home retries its losses by itself, and a second worker would only wait for the
   // same servers.
   if (slot.is_here || slot.thief == taker.number) return false;
-  const Instant out_since = slot.given_at - slot.out_before;
-  // A keeper that has seen no piece end meanwhile does not know that any takes less. So it is
-  // patient with a piece that it took over, and with the rest once it has given one out again.
-  const Duration presumed = last_result_ > out_since
-                                ? quickest_time_
-                                : std::max(slot.given_at, last_speculation_) - out_since;
-  const Duration usual = std::max(
-      {stolen_time_, taker.piece_time, own_piece_time_, std::min(presumed, kMostPresumedTime)});
+  const Duration usual = std::max({stolen_time_, taker.piece_time, own_piece_time_});
   const Duration patience = backed_off(kLateness * usual, slot.times_given - 1);
-  return context_.runtime.now() - out_since >= patience;
+  return context_.runtime.now() - slot.given_at >= patience;
 }
 
 bool TileScheduler::has_room_for(JobId job) const {
@@ -268,7 +224,9 @@ bool TileScheduler::has_room_for(JobId job) const {
     bytes.own += unit.bytes;
     ++count.own;
   }
-  if (is_half_the_room(count.all, bytes.all) && must_leave_room_for_the_first(job)) return false;
+  const bool is_half_full = 2 * count.all >= kUnitsPerThread * context_.options.threads ||
+                            2 * bytes.all >= context_.budget.units / 4;
+  if (is_half_full && must_leave_room_for_the_first(job)) return false;
   const size_t jobs = context_.cluster.lineup.size();
   // Other jobs may have filled the room before this one came first, and their units now end slowly.
   const bool is_first = jobs > 0 && context_.cluster.lineup.front() == job_number(job);
@@ -302,30 +260,25 @@ std::optional<Piece> TileScheduler::give(Taker taker, WorkRank bound) {
     const NextUnit next = next_units_.extract(unit_to_open(taker.number, choice->rank)).value();
     choice->unit = open(next, taker.number);
     // A tile that has lost a state is traced again, and may reach a unit that is still committing.
-    if (units_.at(choice->unit).slots.front().is_begun()) return give(taker, bound);
+    const Slot& first = units_.at(choice->unit).slots.front();
+    if (first.times_given > 0 || first.is_done) return give(taker, bound);
   }
   return hand_out(choice->unit, choice->slot, taker.number);
 }
 
 // The tile's units are opened up to the piece's. Those before it are nobody's own, so they are the
 // last to be chosen, and their former tracers have time to claim them.
-void TileScheduler::open_up_to(const Piece& piece, WorkerNumber taker) {
+std::optional<Piece> TileScheduler::give_claimed(WorkerNumber thief, const Piece& piece) {
   const TileStateName from{piece.job, piece.tile, piece.first_sample};
-  std::set<NextUnit>& line = line_of(piece.job, piece.tile);
   while (!units_.contains(from) && has_room_for(piece.job)) {
-    const auto next = std::ranges::find_if(line, [&](const NextUnit& unit) {
+    const auto next = std::ranges::find_if(next_units_, [&](const NextUnit& unit) {
       return unit.rank.job == piece.job && unit.tile == piece.tile;
     });
-    if (next == line.end() || next->first > piece.first_sample) break;
-    const NextUnit unit = line.extract(next).value();
-    open(unit, unit.first == piece.first_sample ? taker : kNoWorker);
+    if (next == next_units_.end() || next->first > piece.first_sample) break;
+    const NextUnit unit = next_units_.extract(next).value();
+    open(unit, unit.first == piece.first_sample ? thief : kNoWorker);
   }
-}
-
-std::optional<Piece> TileScheduler::give_claimed(WorkerNumber thief, const Piece& piece) {
-  open_up_to(piece, thief);
   if (!wants(piece)) return std::nullopt;
-  const TileStateName from{piece.job, piece.tile, piece.first_sample};
   const uint32_t index = piece.top / units_.at(from).rows_in_a_piece;
   if (units_.at(from).slots[index].times_given > 0) return std::nullopt;
   return hand_out(from, index, thief);
@@ -342,23 +295,13 @@ Piece TileScheduler::hand_out(const TileStateName& from, uint32_t index, WorkerN
     slot.thief = taker;
   }
   slot.given_at = context_.runtime.now();
-  slot.out_before = {};
-  const Piece piece = piece_of(from, unit, index);
-  const uint64_t paths =
-      uint64_t{piece.rows} * unit.sums->rect().width() * (unit.end - from.samples);
-  JobCounters& counters = stats_.counters(job_number(from.job));
-  if (taker != self) counters.stolen_paths += paths;
-  if (slot.times_given++ > 0) {
-    counters.speculated_paths += paths;
-    last_speculation_ = slot.given_at;
-  }
-  return piece;
-}
-
-Piece TileScheduler::piece_of(const TileStateName& from, const Unit& unit, uint32_t index) const {
   const uint32_t top = index * unit.rows_in_a_piece;
   const uint32_t rows = min(unit.rows_in_a_piece, unit.sums->rect().height() - top);
-  return {from.job, from.tile, from.samples, top, rows, unit.age, context_.cluster.number};
+  const uint64_t paths = uint64_t{rows} * unit.sums->rect().width() * (unit.end - from.samples);
+  JobCounters& counters = stats_.counters(job_number(from.job));
+  if (taker != self) counters.stolen_paths += paths;
+  if (slot.times_given++ > 0) counters.speculated_paths += paths;
+  return Piece{from.job, from.tile, from.samples, top, rows, unit.age, self};
 }
 
 // As in a work-stealing deque, the home takes tiles from the front and thieves take them from the
@@ -384,7 +327,7 @@ TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
   const Shot& shot = frame.shot;
   const uint32_t end = unit_end(next.first, shot.samples);
   if (end < shot.samples)
-    line_up({{job, pass_of(end, shot.samples)}, next.position, next.tile, end});
+    next_units_.insert({{job, pass_of(end, shot.samples)}, next.position, next.tile, end});
 
   // A small worker cuts smaller pieces, so that a piece's rays fit in its memory. Its sums must fit
   // in that of any home, and of each tracer that its rays come to.
@@ -406,8 +349,7 @@ TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
                  .rows_in_a_piece = rows,
                  .opened_by = taker,
                  .sums = std::make_shared<TileSums>(rect, frame.film.channel_count()),
-                 .slots = std::vector<Slot>(divide_up(rect.height(), rows)),
-                 .is_held = moves_.is_held(job, next.tile)});
+                 .slots = std::vector<Slot>(divide_up(rect.height(), rows))});
   return from;
 }
 
@@ -422,24 +364,10 @@ bool TileScheduler::wants(const Piece& piece) const {
          !unit.slots[piece.top / unit.rows_in_a_piece].is_done;
 }
 
-void TileScheduler::discard(const Piece& piece) {
-  const LoadedJob* job = loader_.ready_by_id(piece.job);
-  if (job != nullptr && piece.is_part_of(job->frame->shot))
-    stats_.counters(job_number(piece.job)).discarded_paths += piece.paths(job->frame->shot);
-}
-
 void TileScheduler::add(const Piece& piece, const TileSums& sums) {
-  if (!wants(piece)) return discard(piece);
-  if (moves_.successor_of(piece.job, piece.tile) != nullptr) moves_.forward(piece.with(sums));
+  if (!wants(piece)) return;
   Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
-  Slot& slot = unit.slots[piece.top / unit.rows_in_a_piece];
-  slot.is_done = true;
-  const Instant now = context_.runtime.now();
-  if (slot.times_given > 0) {
-    const Duration took = slot.out_before + (now - slot.given_at);
-    quickest_time_ = std::min<Duration>(took, quickest_time_ + (now - last_result_));
-    last_result_ = now;
-  }
+  unit.slots[piece.top / unit.rows_in_a_piece].is_done = true;
   unit.sums->add(sums);
   commit_traced();
 }
@@ -447,11 +375,7 @@ void TileScheduler::add(const Piece& piece, const TileSums& sums) {
 void TileScheduler::receive(const pb::TracedPiece& traced) {
   const Piece piece = Piece::from(traced.piece(), context_.cluster.number);
   const LoadedJob* job = loader_.ready_by_id(piece.job);
-  if (job == nullptr) return;
-  if (!wants(piece)) {
-    if (!moves_.forward(traced)) discard(piece);
-    return;
-  }
+  if (job == nullptr || !wants(piece)) return;
   const Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
   TileSums sums(piece.rect(job->frame->shot), unit.sums->channel_count());
   ByteReader reader(bytes_of(traced.sums()));

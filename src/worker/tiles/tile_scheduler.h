@@ -7,7 +7,6 @@
 #include "worker/status/thread_meter.h"
 #include "worker/tiles/film_keeper.h"
 #include "worker/tiles/piece.h"
-#include "worker/tiles/tile_moves.h"
 
 namespace ferry {
 
@@ -18,8 +17,7 @@ namespace ferry {
 // simply be given out again. This speculative execution covers both a slow thief and a lost piece.
 //
 // When a job stops, as at the end of its scene's turn, the units that have some finished pieces are
-// put on a small shelf, and go on from there if it starts again. When a tile gets another first
-// keeper, its open units go with it. See TileMoves.
+// put on a small shelf, and go on from there if it starts again.
 class TileScheduler {
  public:
   // `wake` is called when there may be a piece to take.
@@ -47,9 +45,7 @@ class TileScheduler {
   // Gives pieces to a thief that is in a later pass, or that has a smaller share of its work left.
   // A thief that claims certain pieces gets those of them that nobody has been given.
   pb::Response serve(const pb::Steal& request);
-  // Gives up the tiles' open units, and answers with the pieces of them that have been begun.
-  pb::Response serve(const pb::TakeOver& request);
-  // Adds or forwards the result of a stolen piece. Throws BadInput.
+  // Adds the result of a stolen piece. Throws BadInput.
   void receive(const pb::TracedPiece& traced);
 
   // How long this worker's own pieces have lately taken. A piece is overdue only well after that,
@@ -75,9 +71,6 @@ class TileScheduler {
     WorkerNumber thief = kNoWorker;  // The last worker that stole the piece.
     uint32_t times_given = 0;
     Instant given_at;
-    Duration out_before{};  // How long it had been out when its tile came to this keeper.
-
-    bool is_begun() const { return is_done || times_given > 0; }
   };
   struct Unit {
     WorkRank rank;
@@ -88,9 +81,7 @@ class TileScheduler {
     WorkerNumber opened_by = kNoWorker;
     std::shared_ptr<TileSums> sums;
     std::vector<Slot> slots;
-    bool is_held = false;  // None of its pieces is to be given out.
     bool committing = false;
-    std::optional<Instant> orphaned_at;  // When its tile went to another keeper.
   };
   // The order of choice within a pass. A taker prefers tiles that nobody else is tracing.
   enum class Preference { kItsOwnUnit, kNewUnit, kAnothersUnit, kSpeculation };
@@ -108,13 +99,9 @@ class TileScheduler {
   Taker own_home() const { return {context_.cluster.number, own_piece_time_}; }
   void shelve_units_of_stopped_jobs();
   void plan_units(const LoadedJob& job);
-  std::set<NextUnit>& line_of(JobId job, uint32_t tile);
-  void line_up(const NextUnit& next) { line_of(next.rank.job, next.tile).insert(next); }
   // Chooses a piece of `bound.job` from a pass before `bound.pass`.
   std::optional<Choice> choose(Taker taker, WorkRank bound) const;
   bool is_overdue(const Slot& slot, Taker taker) const;
-  bool is_worth_keeping(const TileStateName& from, const Unit& orphan) const;
-  bool is_half_the_room(uint64_t units, uint64_t bytes) const;
   bool has_room_for(JobId job) const;
   bool must_leave_room_for_the_first(JobId job) const;
   std::optional<Piece> give(Taker taker, WorkRank bound);
@@ -122,30 +109,16 @@ class TileScheduler {
   Piece hand_out(const TileStateName& from, uint32_t index, WorkerNumber taker);
   std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, WorkRank rank) const;
   TileStateName open(const NextUnit& next, WorkerNumber taker);
-  void open_up_to(const Piece& piece, WorkerNumber taker);
-  Piece piece_of(const TileStateName& from, const Unit& unit, uint32_t index) const;
-  // Counts a finished piece whose sums go unused.
-  void discard(const Piece& piece);
-
-  // `room` is the bytes of sums that the answer may still take.
-  void pass_on(const TileStateName& from, const Shot& shot, uint64_t& room,
-               pb::Response& answer) const;
-  void adopt(WorkerNumber former, const pb::Response& answer);
 
   const WorkerContext& context_;
   JobStats& stats_;
   const JobLoader& loader_;
   FilmKeeper& keeper_;
   std::function<void()> wake_;
-  TileMoves moves_{context_, std::bind_front(&TileScheduler::adopt, this)};
   std::set<NextUnit> next_units_;        // One for each unfinished tile.
-  std::set<NextUnit> held_units_;        // But these are of the tiles that are held.
   std::map<TileStateName, Unit> units_;  // Keyed by the state to which each unit is added.
   std::deque<std::pair<TileStateName, Unit>> shelf_;  // The oldest first.
   Instant last_review_;
-  Instant last_result_;
-  Duration quickest_time_{};  // Of the pieces that ended shortly before then.
-  Instant last_speculation_;
   Duration own_piece_time_{};
   Duration stolen_time_;  // How long stolen pieces have lately been out.
 };

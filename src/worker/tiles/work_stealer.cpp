@@ -1,6 +1,7 @@
 #include "worker/tiles/work_stealer.h"
 
 #include "protocol/view.h"
+#include "store/byte_stream.h"
 
 namespace ferry {
 namespace {
@@ -202,8 +203,11 @@ bool WorkStealer::is_wanted(const Piece& piece) const {
 
 void WorkStealer::give_back(const Piece& piece, const TileSums& sums) {
   if (!is_wanted(piece)) return;
+  Bytes encoded;
+  put_tile(encoded, sums);
   pb::Envelope envelope;
-  *envelope.mutable_traced_piece() = piece.with(sums);
+  piece.write(*envelope.mutable_traced_piece()->mutable_piece());
+  envelope.mutable_traced_piece()->set_sums(encoded.data(), encoded.size());
   context_.endpoint.notify(*context_.cluster.address_of(piece.keeper), std::move(envelope));
 }
 

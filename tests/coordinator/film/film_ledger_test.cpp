@@ -128,26 +128,6 @@ TEST_F(FilmLedgerTest, EveryTileHasTwoKeepersApartBeforeAndAfterALoss) {
   }
 }
 
-TEST_F(FilmLedgerTest, AFirstKeeperIsToldOfTheOneBeforeItUnlessThatGotNowhere) {
-  const auto first_keeper = [&] {
-    film.mend(false);
-    const auto keepers = keepers_of(0);
-    return *std::ranges::find(keepers, pb::TilePlan::FIRST,
-                              [](const auto& entry) { return entry.second.duty(); });
-  };
-  film.deal();
-  const auto [dealt, at_first] = first_keeper();
-  EXPECT_THAT(at_first.formers(), IsEmpty());
-  film.shun({dealt});
-  const auto [stand_in, after_blame] = first_keeper();
-  EXPECT_THAT(after_blame.formers(), IsEmpty());
-  film.shun({});
-  film.deal();
-  const auto [last, after_a_deal] = first_keeper();
-  EXPECT_EQ(last, dealt);
-  EXPECT_THAT(after_a_deal.formers(), ElementsAre(stand_in));
-}
-
 TEST_F(FilmLedgerTest, ANewLeaderPrefersTheWorkersThatHaveTheTile) {
   report(3, {4, 8});
   report(1, {4});

@@ -128,28 +128,6 @@ TEST_F(TileSchedulerTest, AnOverduePieceIsGivenOutAgainAndCountsOnce) {
   EXPECT_FALSE(scheduler_.wants(stolen));
 }
 
-TEST_F(TileSchedulerTest, AKeeperThatHasSeenNoPieceEndTriesOneAgainBeforeTheRest) {
-  keeper_.trace(row_of_tiles(3, 1), {0, 1, 2});
-  while (steal(1)) continue;
-  world_.run_for(5s);
-  const Piece trial = scheduler_.take(kJob).value();
-  EXPECT_FALSE(scheduler_.take(kJob)) << "every piece may be as slow";
-  finish(trial);
-  EXPECT_TRUE(scheduler_.take(kJob));
-  EXPECT_TRUE(scheduler_.take(kJob));
-}
-
-TEST_F(TileSchedulerTest, APieceIsNotOverdueWhenAnotherHasJustTakenAsLong) {
-  keeper_.trace(row_of_tiles(2, 1), {0, 1});
-  const Piece first = steal(1).value();
-  ASSERT_TRUE(steal(2));
-  world_.run_for(20s);
-  finish(first);
-  EXPECT_FALSE(scheduler_.take(kJob));
-  world_.run_for(41s);
-  EXPECT_TRUE(scheduler_.take(kJob));
-}
-
 TEST_F(TileSchedulerTest, ADeadThiefsPieceIsFreeAtOnce) {
   keeper_.trace(row_of_tiles(1, 1), {0});
   ASSERT_TRUE(steal(1));
