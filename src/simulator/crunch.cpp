@@ -44,8 +44,11 @@ pb::ApiRequest Crunch::frame(const std::string& key, const std::string& artist, 
 void Crunch::play() {
   shrink_disks();
   for (int round = 0; round < kRounds; ++round) {
+    // The workers are slow meanwhile, so that the queue is still there when the blow falls.
+    for (Machine* worker : workers()) worker->hardware.compute_time = 300ms;
     queue_frames();
     strike();
+    for (Machine* worker : workers()) worker->hardware.compute_time = scenario_.compute_time;
     pass(15s);
     for (const uint32_t job : std::exchange(paused_, {})) set_paused(job, false);
     await(kTimeToRepair, [this]() -> std::string {

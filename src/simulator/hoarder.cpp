@@ -34,10 +34,17 @@ void Hoarder::submit() {
     last_heard_ = exchange.response.message();
     if (exchange.response.has_job()) ++accepted_;
     const bool has_no_room = last_heard_.find("images and shots") != std::string::npos;
-    is_submitting_ = is_resumed_ ? !exchange.response.has_job() : !has_no_room;
+    is_submitting_ =
+        is_resumed_ ? !exchange.response.has_job() : !has_no_room && !has_outgrown_the_disks();
     if (is_submitting_)
       timeline_.after(exchange.response.has_job() ? 50ms : 500ms, [this] { submit(); });
   });
+}
+
+// A store takes the shots off the disks, so such a farm need refuse none.
+bool Hoarder::has_outgrown_the_disks() const {
+  return !farm_.store_location.empty() &&
+         accepted_ * kShotBytes > used_before_.size() * kRoomForShots;
 }
 
 std::string Hoarder::unfilled() const {
@@ -58,6 +65,13 @@ void Hoarder::add_ballast() {
 }
 
 std::string Hoarder::unexpired(const pb::FarmInfo& status) const {
+  if (!farm_.store_location.empty()) {
+    const auto is_full = [](const auto& entry) {
+      return entry.first->disk.free_bytes() < kDiskReserveOfJobs;
+    };
+    return std::ranges::any_of(used_before_, is_full) ? "a full disk keeps shots that the store has"
+                                                      : "";
+  }
   if (status.room().shot_bytes() < accepted_ * kShotBytes / 4) return {};
   return fmt::format("the full farm keeps {} of shots", format_size(status.room().shot_bytes()));
 }

@@ -31,6 +31,7 @@ class Hoarder {
 
  private:
   void submit();
+  bool has_outgrown_the_disks() const;
 
   Timeline& timeline_;
   Farm& farm_;

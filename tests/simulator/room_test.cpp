@@ -84,11 +84,21 @@ class Room : public CalmFarm {
     request.mutable_change()->set_paused(paused);
     offer(request);
   }
+  // Returns zero if it is refused. The workers are slowed, so that it does not end first.
+  uint32_t offer_paused(const pb::ApiRequest& request) {
+    for (Machine* machine : workers()) machine->hardware.compute_time = 1s;
+    const uint32_t number = offer(request).job().job();
+    if (number != 0) {
+      set_paused(number, true);
+      EXPECT_EQ(job(number).state(), pb::JobInfo::PAUSED);
+    }
+    for (Machine* machine : workers()) machine->hardware.compute_time = scenario_.compute_time;
+    return number;
+  }
   // Queues paused frames until one is refused.
   int flood(uint32_t rows, const std::string& artist = "") {
     int accepted = 0;
-    for (; const uint32_t number = offer(frame(rows, artist)).job().job(); ++accepted)
-      set_paused(number, true);
+    while (offer_paused(frame(rows, artist)) != 0) ++accepted;
     return accepted;
   }
   pb::JobInfo job(uint32_t number) {
@@ -200,8 +210,7 @@ TEST_F(Room, JobsThatWaitForAPushLetItOntoTheDisks) {
 }
 
 TEST_F(Room, TheLastWorkerThatAJobFitsIsNotDrainedOrIsUsedAllTheSame) {
-  const uint32_t number = submit(frame_with_a_large_shot());
-  set_paused(number, true);
+  const uint32_t number = offer_paused(frame_with_a_large_shot());
   for (int added = 0; added < 2; ++added) add_worker(kGigabyte, 8 * kMegabyte);
   run_for(5s);
   for (const size_t index : {0, 1, 2}) change(worker(index), pb::WorkerChange::DRAIN);
@@ -247,8 +256,7 @@ TEST_F(RoomInRacks, CopiesStayInOneRackOnlyWhileTheOtherHasNoRoom) {
 }
 
 TEST_F(RoomInRacks, AnAcceptedJobDoesWithoutARackThatHasNoRoomForItsImage) {
-  const uint32_t number = submit(frame(16));
-  set_paused(number, true);
+  const uint32_t number = offer_paused(frame(16));
   leave_room(worker(2), 4 * kMegabyte);
   run_for(3s);
   farm_.lose(worker(3));
@@ -287,7 +295,7 @@ TEST_F(RoomWithAStore, ABacklogFarLargerThanTheDisksIsTracedInTurn) {
 TEST_F(RoomWithAStore, TriesPastTheirTimeMakeWayForAScene) {
   pb::ApiRequest attempt = frame(8);
   attempt.mutable_submit()->mutable_shot()->assign(
-      R"({"resolution": [256, 256], "samples": 4096, "lights": [{"type": "environment"}]})");
+      R"({"resolution": [256, 256], "spp": 4096, "lights": [{"type": "environment"}]})");
   const uint32_t old = submit(attempt);
   ASSERT_TRUE(run_until([&] { return job(old).least_samples() > 0; }, 60s));
   pb::ApiRequest cancel;
