@@ -105,6 +105,19 @@ TEST_F(OldRecords, AMalformedRecordCostsOnlyItsOwnJobOrScene) {
   EXPECT_EQ(info(4).state(), pb::JobInfo::DONE);
 }
 
+TEST_F(OldRecords, CountsThatAreTooFewForTheShotCostOnlyTheirJob) {
+  pb::CountsRecord counts;
+  for (const uint32_t value : {1, 2, 3}) counts.add_values(value);
+  counts.set_indices("\x55");
+  pb::JobRecord record = finished_job(1);
+  record.set_tiles(0);
+  record.set_ending(pb::JobRecord::NONE);
+  store(record);
+  entries_[Job::counts_key(1)] = counts.SerializeAsString();
+  elect();
+  EXPECT_THAT(info(1).reason(), HasSubstr("its counts"));
+}
+
 TEST_F(OldRecords, AJobThatIsSetAsideExpiresWithTheStrays) {
   leader_.workers.options().keep_unused = 5s;
   entries_[Job::record_key(2)] = "\xff";
