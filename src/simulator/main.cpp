@@ -8,6 +8,7 @@
 #include <cstring>
 
 #include "base/units.h"
+#include "simulator/restores/restores.h"
 #include "simulator/simulation.h"
 #include "simulator/toy_scene.h"
 
@@ -21,6 +22,9 @@ struct Options {
   // This shows how a seed came to fail, and is off because it prints every node's log. Turn it on
   // to replay one seed. It has no measured gain, and no journal entry of its own.
   bool verbose = false;
+  // This runs another simulation, for changes to backups, restores and the store's collection
+  // (journal/simulating-restores.md).
+  bool restores = false;
 };
 
 // These totals are in memory that the seeds' processes share.
@@ -32,19 +36,22 @@ struct Totals {
 
 bool run_seed(const Variation& variation, const Options& options, Totals& totals) {
   const Scenario scenario = variation.scenario();
-  const Outcome outcome = simulate(scenario, options.verbose);
+  const Outcome outcome = options.restores ? simulate_restores(variation.seed, options.verbose)
+                                           : simulate(scenario, options.verbose);
   totals.events += outcome.events;
   totals.microseconds += outcome.length.count();
   for (size_t i = 0; i < kSightingNames.size(); ++i)
     totals.seeds_that_saw[i] += outcome.sightings.counts[i] > 0 ? 1 : 0;
-  if (options.seeds == 1) fmt::print("{}\ntrace {:016x}\n", scenario.describe(), outcome.trace);
+  if (options.seeds == 1 && !options.restores)
+    fmt::print("{}\ntrace {:016x}\n", scenario.describe(), outcome.trace);
   if (!outcome.violation.empty()) fmt::print("seed {}: {}\n", scenario.seed, outcome.violation);
   return outcome.violation.empty();
 }
 
-void explain_failure(const Variation& variation, int status) {
+void explain_failure(const Variation& variation, const Options& options, int status) {
   if (WIFSIGNALED(status)) fmt::print("seed {}: {}\n", variation.seed, strsignal(WTERMSIG(status)));
-  fmt::print("  replay it: {}\n", variation.replay_command());
+  fmt::print("  replay it: {}{}\n", variation.replay_command(),
+             options.restores ? " --restores" : "");
 }
 
 // Each seed has a process of its own, so a role's failed assertion costs only that seed.
@@ -62,7 +69,7 @@ uint64_t count_failures(const Options& options, Totals& totals) {
     } else if (int status = 0; const auto ended = running.extract(wait(&status))) {
       if (status == 0) continue;
       ++failures;
-      explain_failure(ended.mapped(), status);
+      explain_failure(ended.mapped(), options, status);
     }
   }
   return failures;
@@ -121,6 +128,8 @@ int main(int argc, char** argv) try {
   app.add_flag("--store", options.first.store,
                "Give the farm a store, and add its faults, mass loss and churn");
   app.add_flag("--bakes", options.first.bakes, "Have some of the scenes baked on the farm");
+  app.add_flag("--restores", options.restores,
+               "Instead, back farms up and restore them. Only the seed shapes this world");
   app.add_flag("--verbose", options.verbose, "Print what every node logs, and every fault");
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);

@@ -28,6 +28,7 @@ TransactionOutcome MetadataCluster::apply(const Transaction& transaction, const 
     last_writer_ = from;
     entries_.erase(key);
     if (value) entries_[key] = *value;
+    if (on_write) on_write(key, !value);
   }
   TransactionOutcome outcome{true};
   for (const std::string& prefix : transaction.read_prefixes) {

@@ -19,6 +19,8 @@ class MetadataCluster {
   Duration latency = 2ms;
   // The chance that a transaction's answer never comes. It may have been applied, or be so later.
   float doubt = 0;
+  // If it is set, it hears of each key that is written or erased, before the writer does.
+  std::function<void(const std::string& key, bool is_erased)> on_write;
 
  private:
   bool holds(const Transaction::Condition& condition) const;

@@ -1,0 +1,136 @@
+#include "simulator/restores/saboteur.h"
+
+#include "protocol/stored/store_keys.h"
+
+namespace ferry::simulator {
+namespace {
+
+using Fate = Site::Fate;
+using Role = Machine::Role;
+
+constexpr std::string_view kRecords = "/ferry/data/";
+
+std::string_view first_part(std::string_view path) { return path.substr(0, path.find('/')); }
+
+std::string_view kind_of_object(std::string_view key) {
+  if (key.starts_with(StoreKeys::kBackups)) return first_part(key);
+  return first_part(key.substr(StoreKeys(0).marker().rfind('/') + 1));
+}
+
+}  // namespace
+
+Saboteur::Saboteur(Timeline& timeline, Site& site, std::set<std::string>& deletions)
+    : timeline_(timeline),
+      site_(site),
+      deletions_(deletions),
+      zeal_(timeline.random().uniform(0, 0.6f)),
+      hoards_late_calls_(timeline.random().chance(0.3f)) {
+  site.gate = std::bind_front(&Saboteur::judge, this);
+  site.farm.etcd.on_write = [this](std::string_view key, bool is_erased) {
+    if (!is_active_ || !key.starts_with(kRecords)) return;
+    const std::string_view kind = first_part(key.substr(kRecords.size()));
+    take_step(site_.farm.leader(),
+              count(fmt::format("{} {}", is_erased ? "erase" : "write", kind)));
+  };
+  strike();
+  if (!hoards_late_calls_) land_some_late_calls();
+}
+
+void Saboteur::rest() {
+  is_active_ = false;
+  site_.farm.etcd.doubt = 0;
+}
+
+void Saboteur::switch_off() {
+  is_off_ = true;
+  for (const Role role : {Role::kCoordinator, Role::kWorker}) site_.stop(role);
+}
+
+void Saboteur::switch_on() {
+  is_off_ = false;
+  for (const Role role : {Role::kCoordinator, Role::kWorker}) site_.start(role);
+}
+
+Fate Saboteur::judge(const Machine& machine, std::string_view verb, const std::string& key) {
+  if (cut_off.contains(machine.role)) return Fate::kFails;
+  Fate fate = Fate::kPasses;
+  if (is_active_) {
+    Random& random = timeline_.random();
+    const bool leads = machine.role == Role::kCoordinator;
+    const float chance =
+        leads ? count(fmt::format("{} {}", verb, kind_of_object(key))) : zeal_ / 10;
+    if (leads) take_step(machine, chance);
+    if (random.chance(chance)) fate = random.chance(0.7f) ? Fate::kIsDelayed : Fate::kFails;
+    if (timeline_.now() < outage_.end && verb.starts_with(outage_.verb)) fate = outage_.fate;
+    // A store that fails once tends to go on failing.
+    else if (fate != Fate::kPasses && leads && random.chance(0.3f))
+      outage_ = {verb, fate, timeline_.now() + timeline_.spread(2s, 20s)};
+  }
+  if (verb == "remove" && fate != Fate::kFails) deletions_.insert(key);
+  if (verb == "remove" || (verb == "put" && !key.ends_with("probe") && !key.ends_with("witness"))) {
+    constexpr std::array kFates = {"passes", "fails", "is delayed"};
+    timeline_.log(machine.name, "{} {} {}", verb, key, kFates.at(static_cast<size_t>(fate)));
+  }
+  return fate;
+}
+
+float Saboteur::count(const std::string& kind) {
+  return zeal_ / static_cast<float>(++steps_[kind]);
+}
+
+// The fuse reaches the common steps that follow a rare one.
+void Saboteur::take_step(const Machine& machine, float chance) {
+  Random& random = timeline_.random();
+  if (!fuse_ && random.chance(chance)) fuse_ = random.chance(0.6f) ? 0 : random.below(5);
+  if (!fuse_ || (*fuse_)-- > 0) return;
+  fuse_.reset();
+  Machine& victim = *std::ranges::find(site_.farm.machines(), machine.name, &Machine::name);
+  timeline_.after({}, [this, &victim] {
+    if (!victim.running || victim.running->process.is_paused()) return;
+    if (timeline_.random().chance(0.8f)) return kill(victim);
+    timeline_.log(victim.name, "is paused");
+    Process& process = victim.running->process;
+    process.pause();
+    timeline_.after(timeline_.spread(1s, kLongestFault),
+                    victim.running->lifetime.guard([&process] { process.resume(); }));
+  });
+}
+
+void Saboteur::kill(Machine& machine) {
+  site_.farm.crash(machine, Farm::Crash::kKill);
+  timeline_.after(timeline_.spread(100ms, 4s), [this, &machine] {
+    if (!is_off_) site_.farm.start(machine);
+  });
+}
+
+void Saboteur::strike() {
+  timeline_.after(timeline_.spread(5s, 60s), [this] { strike(); });
+  if (!is_active_) return;
+  Random& random = timeline_.random();
+  site_.farm.etcd.doubt = random.chance(0.1f) ? 0.05f : 0;
+  if (random.chance(0.2f)) {
+    const float share = random.chance(0.5f) ? 1 : 0.3f;
+    for (Machine* worker : site_.farm.remaining(Role::kWorker)) {
+      if (!random.chance(share)) continue;
+      kill(*worker);
+      worker->disk.replace_with({});
+    }
+  } else if (random.chance(0.4f)) {
+    outage_ = {"remove", Fate::kIsDelayed, timeline_.now() + timeline_.spread(20s, 160s)};
+  } else if (random.chance(0.5f)) {
+    static constexpr std::array<std::string_view, 4> kVerbs = {"", "put", "get", "list"};
+    outage_ = {timeline_.one_of(kVerbs), random.chance(0.5f) ? Fate::kFails : Fate::kIsDelayed,
+               timeline_.now() + timeline_.spread(1s, kLongestFault)};
+  }
+}
+
+void Saboteur::land_some_late_calls() {
+  timeline_.after(timeline_.spread(1s, 20s), [this] { land_some_late_calls(); });
+  std::erase_if(site_.delayed, [this](const std::function<void()>& land) {
+    const bool lands = timeline_.random().chance(0.1f);
+    if (lands) land();
+    return lands;
+  });
+}
+
+}  // namespace ferry::simulator

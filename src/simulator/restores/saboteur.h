@@ -1,0 +1,55 @@
+#pragma once
+
+#include "simulator/restores/site.h"
+
+namespace ferry::simulator {
+
+// Brings faults on one site. Each call to the store and each write to etcd is a step, at which the
+// call may fail or be delayed, and the leader be killed or paused. The less often a kind of step
+// has come, the likelier that is, so the few steps of a backup or a restore are not lost among the
+// rest. Outages of the store and of etcd, and losses of workers, come at random times.
+class Saboteur {
+ public:
+  // It adds to `deletions` the key of each one that the site sends.
+  Saboteur(Timeline& timeline, Site& site, std::set<std::string>& deletions);
+
+  void begin() { is_active_ = true; }
+  // What it has stopped or paused goes on within `kLongestFault`.
+  void rest();
+  void switch_off();
+  void switch_on();
+
+  static constexpr Duration kLongestFault = 40s;
+
+  // The machines of these roles cannot reach the store, even while it rests.
+  std::set<Machine::Role> cut_off;
+
+ private:
+  // Calls of this verb, or of any if it is empty, have this fate.
+  struct Outage {
+    std::string_view verb;
+    Site::Fate fate = Site::Fate::kFails;
+    Time end{};
+  };
+
+  Site::Fate judge(const Machine& machine, std::string_view verb, const std::string& key);
+  // Returns the chance of a fault at this step.
+  float count(const std::string& kind);
+  void take_step(const Machine& machine, float chance);
+  void kill(Machine& machine);
+  void strike();
+  void land_some_late_calls();
+
+  Timeline& timeline_;
+  Site& site_;
+  std::set<std::string>& deletions_;
+  const float zeal_;
+  const bool hoards_late_calls_;  // Until someone else has them land.
+  std::map<std::string, uint32_t> steps_;
+  std::optional<uint32_t> fuse_;  // How many more steps the leader takes.
+  Outage outage_;
+  bool is_active_ = false;
+  bool is_off_ = false;
+};
+
+}  // namespace ferry::simulator
