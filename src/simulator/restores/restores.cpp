@@ -44,8 +44,12 @@ class Restores {
       recover_from_a_disaster();
     }
     work();
-    for (Studio& studio : studios_) studio.site.land_delayed_calls();
+    rehearse_all();
     back_up_in_peace();
+  }
+
+  void rehearse_all() {
+    for (Studio& studio : studios_) studio.site.land_delayed_calls();
     for (const auto& entry : audit_.backups) audit_.rehearse(entry.first);
   }
 
@@ -85,15 +89,15 @@ class Restores {
       old.saboteur.cut_off = {Role::kCoordinator};
       if (random.chance(0.5f)) old.saboteur.cut_off.insert(Role::kWorker);
     }
-    if (random.chance(0.7f)) timeline_.after(timeline_.spread(20s, 200s), [&] { bring_back(old); });
-    if (random.chance(0.3f)) old.site.land_delayed_calls();
+    if (random.chance(0.2f)) timeline_.after(timeline_.between(24s, 40s), [&] { bring_back(old); });
+    if (random.chance(0.4f)) rehearse_all();
 
     Studio& heir = studios_.emplace_back(timeline_, audit_, keep_images_);
     heir.site.status();
     heir.saboteur.begin();
     is_restoring_ = true;
     std::optional<std::string> restored;
-    for (uint32_t tries = 1 + random.below(6); tries > 0 && !restored; --tries)
+    for (uint32_t tries = random.chance(0.15f) ? 1 : 5; tries > 0 && !restored; --tries)
       restored = restore(heir.site);
     is_restoring_ = false;
     if (!restored) return check_that_nothing_has_changed(old, heir);
@@ -101,6 +105,8 @@ class Restores {
     old.is_replaced = true;
     heir.holdings = audit_.backups.at(*restored).holdings;
     current_ = &heir;
+    if (random.chance(0.6f))
+      timeline_.after(timeline_.spread(100ms, 30s), [&] { bring_back(old); });
     if (random.chance(0.5f))
       timeline_.after(timeline_.spread(1s, 30s),
                       [&] { move_disks(old.site.farm, heir.site.farm); });
@@ -133,11 +139,12 @@ class Restores {
 
   // Does as `ferry restore` does, with any backup that is listed. Returns its name, unless refused.
   std::optional<std::string> restore(Site& site) {
+    site.run_for(timeline_.spread(100ms, 10s));
     const pb::ApiResponse listing = list_backups(site);
     if (listing.backups().empty()) return std::nullopt;
     const std::string name =
         listing.backups(timeline_.random().below(listing.backups_size())).backup();
-    const Time until = timeline_.now() + timeline_.spread(25s, 200s);
+    const Time until = timeline_.now() + timeline_.spread(25s, 400s);
     const pb::ApiResponse answer = site.ask(Site::backup_change(pb::BackupChange::RESTORE, name),
                                             [&] { return timeline_.now() >= until; });
     timeline_.log("operator", "restores {}: {} {}", name,

@@ -17,20 +17,24 @@ std::string_view kind_of_object(std::string_view key) {
   return first_part(key.substr(StoreKeys(0).marker().rfind('/') + 1));
 }
 
+bool is_a_probe(std::string_view key) {
+  return key.ends_with("/probe") || key.ends_with("/witness");
+}
+
 }  // namespace
 
 Saboteur::Saboteur(Timeline& timeline, Site& site, std::set<std::string>& deletions)
     : timeline_(timeline),
       site_(site),
       deletions_(deletions),
-      zeal_(timeline.random().uniform(0, 0.6f)),
+      violence_(timeline.random().uniform(0, 0.6f)),
+      flakiness_(timeline.random().uniform(-0.2f, 0.3f)),
       hoards_late_calls_(timeline.random().chance(0.3f)) {
   site.gate = std::bind_front(&Saboteur::judge, this);
   site.farm.etcd.on_write = [this](std::string_view key, bool is_erased) {
     if (!is_active_ || !key.starts_with(kRecords)) return;
     const std::string_view kind = first_part(key.substr(kRecords.size()));
-    take_step(site_.farm.leader(),
-              count(fmt::format("{} {}", is_erased ? "erase" : "write", kind)));
+    take_step(site_.farm.leader(), fmt::format("{} {}", is_erased ? "erase" : "write", kind));
   };
   strike();
   if (!hoards_late_calls_) land_some_late_calls();
@@ -53,38 +57,44 @@ void Saboteur::switch_on() {
 
 Fate Saboteur::judge(const Machine& machine, std::string_view verb, const std::string& key) {
   if (cut_off.contains(machine.role)) return Fate::kFails;
-  Fate fate = Fate::kPasses;
-  if (is_active_) {
-    Random& random = timeline_.random();
-    const bool leads = machine.role == Role::kCoordinator;
-    const float chance =
-        leads ? count(fmt::format("{} {}", verb, kind_of_object(key))) : zeal_ / 10;
-    if (leads) take_step(machine, chance);
-    if (random.chance(chance)) fate = random.chance(0.7f) ? Fate::kIsDelayed : Fate::kFails;
-    if (timeline_.now() < outage_.end && verb.starts_with(outage_.verb)) fate = outage_.fate;
-    // A store that fails once tends to go on failing.
-    else if (fate != Fate::kPasses && leads && random.chance(0.3f))
-      outage_ = {verb, fate, timeline_.now() + timeline_.spread(2s, 20s)};
-  }
+  const Fate fate = is_active_ ? draw_fate(machine, verb, key) : Fate::kPasses;
   if (verb == "remove" && fate != Fate::kFails) deletions_.insert(key);
-  if (verb == "remove" || (verb == "put" && !key.ends_with("probe") && !key.ends_with("witness"))) {
+  if (verb == "remove" || (verb == "put" && !is_a_probe(key))) {
     constexpr std::array kFates = {"passes", "fails", "is delayed"};
     timeline_.log(machine.name, "{} {} {}", verb, key, kFates.at(static_cast<size_t>(fate)));
   }
   return fate;
 }
 
-float Saboteur::count(const std::string& kind) {
-  return zeal_ / static_cast<float>(++steps_[kind]);
+Fate Saboteur::draw_fate(const Machine& machine, std::string_view verb, const std::string& key) {
+  Random& random = timeline_.random();
+  const Step& step = take_step(machine, fmt::format("{} {}", verb, kind_of_object(key)));
+  if (timeline_.now() < outage_.end && verb.starts_with(outage_.verb)) return outage_.fate;
+  const bool is_a_change = verb == "remove" || (verb == "put" && !is_a_probe(key));
+  if (is_a_change && step.is_weak &&
+      random.chance(key.starts_with(StoreKeys::kBackups) ? 0.7f : 0.3f))
+    return Fate::kIsDelayed;
+  if (!random.chance(flakiness_ / step.count)) return Fate::kPasses;
+  const Fate fate = random.chance(0.7f) ? Fate::kIsDelayed : Fate::kFails;
+  // A store that fails once tends to go on failing.
+  if (random.chance(0.3f)) outage_ = {verb, fate, timeline_.now() + timeline_.spread(2s, 20s)};
+  return fate;
+}
+
+const Saboteur::Step& Saboteur::take_step(const Machine& machine, const std::string& kind) {
+  Step& step = steps_[kind];
+  if (++step.count == 1) step.is_weak = timeline_.random().chance(0.3f);
+  if (machine.role == Role::kCoordinator) burn_fuse(machine, violence_ / step.count);
+  return step;
 }
 
 // The fuse reaches the common steps that follow a rare one.
-void Saboteur::take_step(const Machine& machine, float chance) {
+void Saboteur::burn_fuse(const Machine& leader, float chance) {
   Random& random = timeline_.random();
   if (!fuse_ && random.chance(chance)) fuse_ = random.chance(0.6f) ? 0 : random.below(5);
   if (!fuse_ || (*fuse_)-- > 0) return;
   fuse_.reset();
-  Machine& victim = *std::ranges::find(site_.farm.machines(), machine.name, &Machine::name);
+  Machine& victim = *std::ranges::find(site_.farm.machines(), leader.name, &Machine::name);
   timeline_.after({}, [this, &victim] {
     if (!victim.running || victim.running->process.is_paused()) return;
     if (timeline_.random().chance(0.8f)) return kill(victim);

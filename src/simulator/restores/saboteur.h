@@ -32,10 +32,15 @@ class Saboteur {
     Time end{};
   };
 
+  struct Step {
+    float count = 0;
+    bool is_weak = false;  // Such puts and deletions are often delayed, however many there are.
+  };
+
   Site::Fate judge(const Machine& machine, std::string_view verb, const std::string& key);
-  // Returns the chance of a fault at this step.
-  float count(const std::string& kind);
-  void take_step(const Machine& machine, float chance);
+  Site::Fate draw_fate(const Machine& machine, std::string_view verb, const std::string& key);
+  const Step& take_step(const Machine& machine, const std::string& kind);
+  void burn_fuse(const Machine& leader, float chance);
   void kill(Machine& machine);
   void strike();
   void land_some_late_calls();
@@ -43,9 +48,10 @@ class Saboteur {
   Timeline& timeline_;
   Site& site_;
   std::set<std::string>& deletions_;
-  const float zeal_;
+  const float violence_;   // The chance that the leader is struck at the first step of a kind,
+  const float flakiness_;  // and that the first call of a kind fails.
   const bool hoards_late_calls_;  // Until someone else has them land.
-  std::map<std::string, uint32_t> steps_;
+  std::map<std::string, Step> steps_;
   std::optional<uint32_t> fuse_;  // How many more steps the leader takes.
   Outage outage_;
   bool is_active_ = false;
