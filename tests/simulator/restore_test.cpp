@@ -125,6 +125,34 @@ TEST_F(Restore, DeletionsThatWereSentBeforeItTakeNothingThatIsPushedAfterIt) {
   EXPECT_FALSE(new_etcd_has("disowned/0"));
 }
 
+TEST_F(Restore, ARemovedBackupThatLandsAgainCountsForNoFarm) {
+  const auto [key, records] = *bucket_.objects().lower_bound("backups/");
+  ASSERT_EQ(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(), "");
+  old_.stop(kCoordinator);
+  bucket_.put(key, records);
+  EXPECT_EQ(new_.list_backups().backups_size(), 0);
+  EXPECT_THAT(new_.restore(), HasSubstr("has no backup"));
+}
+
+TEST_F(Restore, ABackupCanBeRemovedFromAFullStore) {
+  bucket_.is_full = true;
+  ASSERT_EQ(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(), "");
+  EXPECT_EQ(objects_with("nightly"), 0);
+  bucket_.is_full = false;
+  old_.run_for(30s);
+  EXPECT_EQ(objects_with("discarded/"), 1);
+}
+
+TEST_F(Restore, APinLeavesAFullStoreThatGivesNoReason) {
+  old_.gate = [](auto&, std::string_view verb, auto&) {
+    return verb == "put" ? Fate::kFails : Fate::kPasses;
+  };
+  EXPECT_THAT(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(),
+              HasSubstr("in trouble"));
+  old_.run_for(3min);
+  EXPECT_EQ(objects_with("nightly"), 0);
+}
+
 TEST_F(Restore, IsRefusedForGoodWhileTheStoreIsFull) {
   bucket_.is_full = true;
   EXPECT_THAT(new_.restore(), HasSubstr("it is full"));

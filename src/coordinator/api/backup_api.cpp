@@ -1,5 +1,7 @@
 #include "coordinator/api/backup_api.h"
 
+#include "coordinator/stored/tombstones.h"
+
 namespace ferry {
 
 void BackupApi::handle(const pb::ApiRequest& request, const Reply& reply) {
@@ -16,9 +18,11 @@ void BackupApi::handle(const pb::ApiRequest& request, const Reply& reply) {
     return maker_.make(change.backup(), reply);
   // A listing that overlaps its work may lack a backup that it has made.
   if (request.has_change_backup()) maker_.require_idle();
-  list(std::string(StoreKeys::kBackups), {}, reply, [=, this](const Entries& backups) {
-    context_.election.confirm(reply.catching([=, this] { dispatch(request, backups, reply); }));
-  });
+  const auto take = [=, this](const ObjectStore::Answer& backups) {
+    context_.election.confirm(
+        reply.catching([=, this] { dispatch(request, backups.entries, reply); }));
+  };
+  list_backups(context_.store.link(), unless_failed(reply, take));
 }
 
 void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
@@ -61,12 +65,13 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
 // A leader that had been deposed might have listed the pin of a later backup of that name.
 void BackupApi::remove(const std::string& name, const std::vector<StoreKeys::Backup>& own,
                        const Reply& reply) {
-  list(context_.store.keys().pins_of(name), {}, reply, [=, this](const Entries& pins) {
-    std::vector<std::string> objects(pins.size());
-    std::ranges::transform(pins, objects.begin(), &ObjectStore::Entry::key);
+  const auto take = [=, this](const ObjectStore::Answer& pins) {
+    std::vector<std::string> objects(pins.entries.size());
+    std::ranges::transform(pins.entries, objects.begin(), &ObjectStore::Entry::key);
     std::ranges::transform(own, std::back_inserter(objects), &StoreKeys::Backup::key);
     context_.election.confirm([=, this] { delete_objects(objects, reply); });
-  });
+  };
+  list_all(context_.store.link(), context_.store.keys().pins_of(name), unless_failed(reply, take));
 }
 
 // The last goes first, so that no backup outlasts its pins.
@@ -78,7 +83,7 @@ void BackupApi::delete_objects(std::vector<std::string> keys, const Reply& reply
     if (const auto backup = StoreKeys::backup_at(key)) maker_.note_removal(*backup);
     delete_objects(keys, reply);
   };
-  context_.claim.remove(key, unless_failed(reply, go_on));
+  remove_backup_object(context_, lifetime_, key, unless_failed(reply, go_on));
 }
 
 void BackupApi::require_an_empty_farm() const {
@@ -86,17 +91,6 @@ void BackupApi::require_an_empty_farm() const {
     throw BadInput(
         "a backup replaces all of a farm's records, so it needs a new farm, with no scenes or "
         "jobs");
-}
-
-void BackupApi::list(const std::string& prefix, Entries entries, const Reply& reply,
-                     const std::function<void(const Entries&)>& then) {
-  const std::string after = entries.empty() ? "" : entries.back().key;
-  context_.store.link().list(
-      prefix, after, unless_failed(reply, [=, this](const ObjectStore::Answer& page) mutable {
-        entries.insert(entries.end(), page.entries.begin(), page.entries.end());
-        if (page.has_more) return list(prefix, entries, reply, then);
-        then(entries);
-      }));
 }
 
 ObjectStore::Done BackupApi::unless_failed(const Reply& reply, ObjectStore::Done then) {

@@ -22,8 +22,6 @@ class BackupApi {
               const Reply& reply);
   void delete_objects(std::vector<std::string> keys, const Reply& reply);
   void require_an_empty_farm() const;
-  void list(const std::string& prefix, Entries entries, const Reply& reply,
-            const std::function<void(const Entries&)>& then);
   // Refuses the request for now if the store fails. A missing object is no failure.
   ObjectStore::Done unless_failed(const Reply& reply, ObjectStore::Done then);
 

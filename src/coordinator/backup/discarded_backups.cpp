@@ -2,10 +2,14 @@
 
 #include <sstream>
 
+#include "coordinator/stored/tombstones.h"
+
 namespace ferry {
 namespace {
 
 constexpr size_t kMostRemembered = 256;
+// Some servers do not say that they are full. After this many sweeps, pins go without tombstones.
+constexpr int kMostRefusals = 10;
 
 }  // namespace
 
@@ -45,18 +49,48 @@ void DiscardedBackups::sweep(const Runtime::Task& done) {
     next_sweep_ = now + std::clamp<Duration>((now - last_news_) / 2, kRepairDelay, kListingPeriod);
     done();
   };
-  sweep_folder(std::string(StoreKeys::kBackups), "", [this, finish](bool has_succeeded) {
-    if (!has_succeeded) return finish(false);
-    sweep_folder(context_.store.keys().pins(), "", finish);
+  const auto take = [this, finish](ObjectStore::Answer tombstones) {
+    if (!tombstones.ok()) return finish(false);
+    tombstones_ = std::move(tombstones.entries);
+    bury_one();
+    sweep_folder(std::string(StoreKeys::kBackups), "", [this, finish](bool has_succeeded) {
+      if (!has_succeeded) return finish(false);
+      sweep_folder(context_.store.keys().pins(), "", finish);
+    });
+  };
+  list_all(context_.store.link(), std::string(StoreKeys::kTombstones), lifetime_.guard(take));
+}
+
+void DiscardedBackups::bury_one() {
+  const auto unburied = std::ranges::find_if(
+      backups_, [this](const auto& backup) { return !is_buried(backup, tombstones_); });
+  if (unburied == backups_.end()) {
+    refusals_ = 0;
+    return;
+  }
+  last_news_ = context_.runtime.now();
+  const auto hear = [this](const ObjectStore::Answer& answer) {
+    refusals_ = answer.ok() ? 0 : min(refusals_ + 1, kMostRefusals);
+  };
+  context_.election.confirm([this, hear, key = unburied->tombstone()] {
+    context_.claim.mark(key, lifetime_.guard(hear));
   });
+}
+
+bool DiscardedBackups::is_left_over(const std::string& key) const {
+  std::optional<StoreKeys::Backup> backup = StoreKeys::backup_at(key);
+  if (!backup) backup = StoreKeys::backup_pinned_at(key);
+  return own(key) ||
+         (backup && backup->farm == context_.farm.id() && is_buried(*backup, tombstones_));
 }
 
 void DiscardedBackups::sweep_folder(const std::string& folder, const std::string& after,
                                     const Done& done) {
   const auto take = [=, this](const ObjectStore::Answer& page) {
     if (!page.ok()) return done(false);
-    const auto found = std::ranges::find_if(
-        page.entries, std::bind_front(&DiscardedBackups::own, this), &ObjectStore::Entry::key);
+    const auto found =
+        std::ranges::find_if(page.entries, std::bind_front(&DiscardedBackups::is_left_over, this),
+                             &ObjectStore::Entry::key);
     if (found == page.entries.end()) {
       if (!page.has_more) return done(true);
       return sweep_folder(folder, page.entries.empty() ? after : page.entries.back().key, done);
@@ -66,8 +100,10 @@ void DiscardedBackups::sweep_folder(const std::string& folder, const std::string
       sweep_folder(folder, key, done);
     };
     // Until etcd has the record, another leader could finish the backup.
-    context_.election.confirm(
-        [this, go_on, key = found->key] { context_.claim.remove(key, lifetime_.guard(go_on)); });
+    context_.election.confirm([this, go_on, key = found->key] {
+      if (refusals_ == kMostRefusals) return context_.claim.remove(key, lifetime_.guard(go_on));
+      remove_backup_object(context_, lifetime_, key, lifetime_.guard(go_on));
+    });
   };
   context_.store.link().list(folder, after, lifetime_.guard(take));
 }

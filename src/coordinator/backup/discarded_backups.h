@@ -6,7 +6,7 @@ namespace ferry {
 
 // The latest backups that were given up or removed. A put of one may land at any later time, and a
 // deletion may fail, so etcd remembers them. They are never listed, and whatever turns up of them
-// in the store is deleted.
+// in the store is deleted, along with what is left of any that has a tombstone.
 class DiscardedBackups {
  public:
   static constexpr const char* kKey = "discarded-backups";
@@ -25,10 +25,15 @@ class DiscardedBackups {
  private:
   using Done = std::function<void(bool has_succeeded)>;
 
+  // Puts a tombstone that is missing, as after the store has been full.
+  void bury_one();
+  bool is_left_over(const std::string& key) const;
   void sweep_folder(const std::string& folder, const std::string& after, const Done& done);
 
   LeaderContext& context_;
   std::deque<StoreKeys::Backup> backups_;  // The latest is last.
+  std::vector<ObjectStore::Entry> tombstones_;
+  int refusals_ = 0;  // Of tombstones, in a row.
   Instant last_news_ = context_.runtime.now();
   Instant next_sweep_;
   Lifetime lifetime_;

@@ -87,9 +87,17 @@ void StoreClaim::list() {
 }
 
 void StoreClaim::remove(const std::string& key, const ObjectStore::Done& done) {
-  confirm([this, key, done](bool is_held) {
-    if (is_held) return store_.link().remove(key, done);
-    done({ObjectStore::Status::kUnavailable, is_lost() ? describe_loss() : "it cannot be listed"});
+  if_held(done, [=, this] { store_.link().remove(key, done); });
+}
+
+void StoreClaim::mark(const std::string& key, const ObjectStore::Done& done) {
+  if_held(done, [=, this] { store_.link().put(key, std::make_shared<const Bytes>(), done); });
+}
+
+void StoreClaim::if_held(const ObjectStore::Done& fail, const Runtime::Task& act) {
+  confirm([this, fail, act](bool is_held) {
+    if (is_held) return act();
+    fail({ObjectStore::Status::kUnavailable, is_lost() ? describe_loss() : "it cannot be listed"});
   });
 }
 

@@ -32,6 +32,8 @@ class StoreClaim {
   void confirm(const std::function<void(bool is_held)>& done);
   // Like ObjectStore::remove, but it fails unless `confirm` succeeds first.
   void remove(const std::string& key, const ObjectStore::Done& done);
+  // Puts an empty object, on the same condition.
+  void mark(const std::string& key, const ObjectStore::Done& done);
   // Whether a listing from after that time has shown no later claim. If not, it sees to another.
   bool was_held_after(Instant time);
   // Returns a reply that turns a success into a refusal if the farm has been replaced. A farm must
@@ -40,6 +42,7 @@ class StoreClaim {
 
  private:
   void list();
+  void if_held(const ObjectStore::Done& fail, const Runtime::Task& act);
 
   Runtime& runtime_;
   const StoreCatalog& store_;

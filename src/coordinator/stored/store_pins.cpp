@@ -1,5 +1,6 @@
 #include "coordinator/stored/store_pins.h"
 
+#include "coordinator/stored/tombstones.h"
 #include "protocol/wire/blob_transfer.h"
 
 namespace ferry {
@@ -11,14 +12,13 @@ void StorePins::list(const std::string& after, std::set<std::string> keys, const
     if (!page.ok()) return done(false);
     for (const ObjectStore::Entry& entry : page.entries) keys.insert(entry.key);
     if (page.has_more) return list(keys.empty() ? after : *keys.rbegin(), keys, done);
-    check_backups("", keys, done);
+    check_backups(keys, done);
   };
   context_.store.link().list(context_.store.keys().pins(), after, lifetime_.guard(take));
 }
 
-void StorePins::check_backups(const std::string& after, const std::set<std::string>& keys,
-                              const Done& done) {
-  const auto take = [this, after, keys = keys, done](const ObjectStore::Answer& page) mutable {
+void StorePins::check_backups(const std::set<std::string>& keys, const Done& done) {
+  const auto take = [this, keys = keys, done](const ObjectStore::Answer& page) mutable {
     if (!page.ok()) return done(false);
     for (const ObjectStore::Entry& entry : page.entries) {
       const std::optional<StoreKeys::Backup> backup = StoreKeys::backup_at(entry.key);
@@ -30,8 +30,6 @@ void StorePins::check_backups(const std::string& after, const std::set<std::stri
           backup->name);
       return done(false);
     }
-    if (page.has_more)
-      return check_backups(page.entries.empty() ? after : page.entries.back().key, keys, done);
     if (!std::ranges::includes(keys, keys_)) {
       keys_.clear();
       ids_ = std::make_shared<std::vector<BlobId>>();
@@ -39,7 +37,7 @@ void StorePins::check_backups(const std::string& after, const std::set<std::stri
     std::erase_if(keys, [&](const std::string& key) { return keys_.contains(key); });
     fetch(std::move(keys), done);
   };
-  context_.store.link().list(std::string(StoreKeys::kBackups), after, lifetime_.guard(take));
+  list_backups(context_.store.link(), lifetime_.guard(take));
 }
 
 void StorePins::fetch(std::set<std::string> keys, const Done& done) {

@@ -20,7 +20,7 @@ class StorePins {
 
   void list(const std::string& after, std::set<std::string> keys, const Done& done);
   // Goes on only if each of the farm's backups has one of the pins.
-  void check_backups(const std::string& after, const std::set<std::string>& keys, const Done& done);
+  void check_backups(const std::set<std::string>& keys, const Done& done);
   void fetch(std::set<std::string> keys, const Done& done);
 
   LeaderContext& context_;

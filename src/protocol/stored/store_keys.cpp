@@ -75,6 +75,10 @@ std::string StoreKeys::Backup::key() const {
   return fmt::format("{}{:016x}{}.{}", kBackups, farm, suffix_for(generation), name);
 }
 
+std::string StoreKeys::Backup::tombstone() const {
+  return key().replace(0, kBackups.size(), kTombstones);
+}
+
 std::string StoreKeys::Backup::pin(ByteView ids) const {
   return StoreKeys(farm).pin(name + suffix_for(generation), ids);
 }
@@ -112,6 +116,16 @@ std::optional<StoreKeys::Backup> StoreKeys::backup_at(std::string_view key) {
   Fields numbers(file.substr(0, file.rfind('.')));
   Backup backup{numbers.number(), std::string(file.substr(file.rfind('.') + 1)), numbers.number()};
   if (!is_a_backups_name(backup.name) || backup.key() != key) return std::nullopt;
+  return backup;
+}
+
+std::optional<StoreKeys::Backup> StoreKeys::backup_pinned_at(std::string_view key) {
+  const std::string_view file = key.substr(key.rfind('/') + 1);
+  const std::string_view stem = file.substr(0, file.rfind('.'));
+  const std::string_view name = stem.substr(0, stem.find('.'));
+  Backup backup{Fields(key).number(), std::string(name),
+                Fields(stem.substr(min(name.size() + 1, stem.size()))).number()};
+  if (!is_a_backups_name(name) || !backup.owns(key)) return std::nullopt;
   return backup;
 }
 

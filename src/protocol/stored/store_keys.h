@@ -66,6 +66,8 @@ class StoreKeys {
     std::string pin(ByteView ids) const;
     // Whether the key is that of its records, or of one of its pins.
     bool owns(std::string_view object) const;
+    // It is void once this object is there.
+    std::string tombstone() const;
 
     uint64_t farm = 0;
     std::string name;
@@ -74,6 +76,7 @@ class StoreKeys {
 
   // All farms share this folder, so that a new one can find the backups of any.
   static constexpr std::string_view kBackups = "backups/";
+  static constexpr std::string_view kTombstones = "discarded/";
 
   explicit StoreKeys(uint64_t farm);
 
@@ -112,6 +115,7 @@ class StoreKeys {
   static std::optional<Part> part_at(std::string_view key);
   static std::optional<Pack> pack_at(std::string_view key);
   static std::optional<Backup> backup_at(std::string_view key);
+  static std::optional<Backup> backup_pinned_at(std::string_view key);
   // The id by which a part or a pack is pinned.
   static std::optional<BlobId> subject_of(std::string_view key);
   // The keys of the farm that has this one.

@@ -34,7 +34,8 @@ void StoreLink::open(const std::string& location) {
 }
 
 std::string StoreLink::marker_for(const std::string& key) const {
-  if (key.starts_with(StoreKeys::kBackups)) return own_marker_;
+  if (key.starts_with(StoreKeys::kBackups) || key.starts_with(StoreKeys::kTombstones))
+    return own_marker_;
   const std::string marker = StoreKeys::around(key).marker();
   return key == marker ? "" : marker;
 }

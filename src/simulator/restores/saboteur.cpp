@@ -13,7 +13,8 @@ constexpr std::string_view kRecords = "/ferry/data/";
 std::string_view first_part(std::string_view path) { return path.substr(0, path.find('/')); }
 
 std::string_view kind_of_object(std::string_view key) {
-  if (key.starts_with(StoreKeys::kBackups)) return first_part(key);
+  if (key.starts_with(StoreKeys::kBackups) || key.starts_with(StoreKeys::kTombstones))
+    return first_part(key);
   return first_part(key.substr(StoreKeys(0).marker().rfind('/') + 1));
 }
 
