@@ -379,7 +379,7 @@ void Leader::review_storage() {
   board_.review_storage(blob_copier_);
   shelf_.review();
   inheritance_.review();
-  store_keeper_.review();
+  store_keeper_.review(inheritance_.is_settled());
   blob_gc_.review();
   drainer_.review();
 }

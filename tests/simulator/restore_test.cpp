@@ -125,6 +125,27 @@ TEST_F(Restore, DeletionsThatWereSentBeforeItTakeNothingThatIsPushedAfterIt) {
   EXPECT_FALSE(new_etcd_has("disowned/0"));
 }
 
+// Each blob of the docks has a copy that is condemned, and one that the later backup needs.
+TEST_F(Restore, OneOfAnEarlierBackupLeavesALaterOneWhole) {
+  old_.gate = [](auto&, std::string_view verb, auto&) {
+    return verb == "remove" ? Fate::kIsDelayed : Fate::kPasses;
+  };
+  ASSERT_TRUE(old_.renders(docks_));
+  ASSERT_EQ(old_.remove(docks_), "");
+  ASSERT_TRUE(old_.run_until([&] { return !old_.delayed.empty(); }, 1min));
+  ASSERT_TRUE(old_.renders(docks_));
+  ASSERT_EQ(old_.ask(Site::backup_change(pb::BackupChange::MAKE, "later")).message(), "");
+  old_.stop(kCoordinator);
+
+  new_.gate = [](auto&, std::string_view verb, const std::string& key) {
+    return verb == "get" && has(key, "/blobs/") ? Fate::kFails : Fate::kPasses;
+  };
+  restore_until([&] { return new_etcd_has("restored"); });
+  new_.run_for(1min);
+  old_.land_delayed_calls();
+  for (const auto& blob : docks_.blobs.all()) ASSERT_TRUE(bucket_.has(Ledger::blob(blob.first)));
+}
+
 TEST_F(Restore, ARemovedBackupThatLandsAgainCountsForNoFarm) {
   const auto [key, records] = *bucket_.objects().lower_bound("backups/");
   ASSERT_EQ(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(), "");

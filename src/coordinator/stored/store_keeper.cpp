@@ -44,14 +44,14 @@ void StoreKeeper::mark() {
 }
 
 // A listing that overlapped a deletion could show a blob that has gone, so those two take turns.
-void StoreKeeper::review() {
+void StoreKeeper::review(bool may_collect) {
   if (!context_.store.exists()) return;
   review_trouble();
   if (!context_.farm.store_is_marked()) return;
   filler_.review();
   inspector_.review();
   if (!collector_.is_busy()) lister_.review();
-  if (lister_.is_busy()) return;
+  if (lister_.is_busy() || !may_collect) return;
   if (!context_.store.is_backing_up && !context_.claim.is_lost()) collector_.review();
 }
 

@@ -14,8 +14,9 @@ class StoreKeeper {
   StoreKeeper(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
               const Election::Entries& entries);
 
-  // Call it once a tick, once all that etcd has is held.
-  void review();
+  // Call it once a tick, once all that etcd has is held. A restored farm may not collect until it
+  // knows which copies it must disown, or it could keep one of those and delete the other.
+  void review(bool may_collect);
 
  private:
   void mark();

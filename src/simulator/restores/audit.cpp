@@ -131,9 +131,13 @@ void Audit::rehearse(const std::string& name) try {
   if (!has_records && !must_be_listed) return;
 
   timeline_.log("auditor", "rehearses {}", name);
-  const Bucket untouched = copy;
   Timeline timeline(timeline_.random().bits(), verbose_);
   Site site(timeline, copy);
+  // What is traced again must not make up for what the backup lacks.
+  site.gate = [](const Machine& machine, std::string_view verb, const std::string&) {
+    return machine.role == Machine::Role::kWorker && verb == "put" ? Site::Fate::kFails
+                                                                   : Site::Fate::kPasses;
+  };
   if (std::ranges::count(site.list_backups().backups(), name, &pb::BackupInfo::backup) == 0) {
     if (must_be_listed) throw Violation("it is not listed");
     return;
@@ -141,7 +145,8 @@ void Audit::rehearse(const std::string& name) try {
   const pb::ApiResponse answer = site.ask(Site::backup_change(pb::BackupChange::RESTORE, name));
   if (answer.status() != pb::ApiResponse::OK)
     throw Violation("it is refused: {}", answer.message());
-  check_bytes(untouched, listed_by(site), {});
+  check_bytes(copy, listed_by(site), {});
+  site.gate = nullptr;
   check_farm(site, backup.holdings, backup.acknowledged);
 } catch (const Violation& violation) {
   throw Violation("in a rehearsal of {}, {}", name, violation.what());
