@@ -51,10 +51,18 @@ ImportOptions at_frame(ImportOptions options, FrameNumber frame) {
 }
 
 std::string numbered(std::string path, FrameNumber frame) {
-  const size_t last = path.rfind('#');
-  if (!frame || last == std::string::npos) return path;
-  const size_t first = path.find_last_not_of('#', last) + 1;
-  return path.replace(first, last + 1 - first, fmt::format("{:0{}}", *frame, last + 1 - first));
+  if (!frame || path.find('#') == std::string::npos) return path;
+  std::filesystem::path whole;
+  for (std::string part : std::filesystem::path(path)) {
+    std::error_code ignored;
+    const size_t last = part.rfind('#');
+    if (last != std::string::npos && !std::filesystem::is_directory(whole / part, ignored)) {
+      const size_t first = part.find_last_not_of('#', last) + 1;
+      part.replace(first, last + 1 - first, fmt::format("{:0{}}", *frame, last + 1 - first));
+    }
+    whole /= part;
+  }
+  return whole;
 }
 
 void FramesOption::add_to(CLI::App& command) {
@@ -79,7 +87,7 @@ void FramesOption::check_outputs(const std::string& image, const std::string& st
 }
 
 void FramesOption::check_output(const std::string& path) const {
-  if (frames_.size() > 1 && path.find('#') == std::string::npos) {
+  if (frames_.size() > 1 && numbered(path, frames_[0]) == numbered(path, frames_[1])) {
     throw BadInput("{}: every frame would be written here; put #### where its number is to go",
                    path);
   }

@@ -31,6 +31,7 @@ void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& recor
   record.set_scene_images(old.scene_images());
   record.set_shot_name(old.shot_name());
   record.set_bare_shot(shot_to_json(bare));
+  record.set_lacks_motion(bare.lacks_motion);
   // An earlier release's record does not count the film.
   record.set_frame_bytes(max(old.frame_bytes(), MemoryBudget::film_bytes(bare, FilmLayout(bare))));
   record.set_film_bytes(film_bytes(bare));
@@ -112,6 +113,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
   record.set_frame_bytes(
       MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
   record.set_bare_shot(shot_to_json(bare_shot(shot)));
+  record.set_lacks_motion(shot.lacks_motion);
   if (record.ByteSizeLong() > kMaxRecordBytes) {
     throw BadInput(
         "the shot names {} images, and with its settings that is more than a farm records",

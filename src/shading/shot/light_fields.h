@@ -97,6 +97,9 @@ void describe(Is<RectangleShape> auto& rectangle, auto& field) {
 void describe(Is<MeshShape> auto& mesh, auto& field) {
   field("positions", mesh.positions, required());
   field("triangles", mesh.triangles, required({0}));
+  unless_usual(field, "object", mesh.object, "");
+  unless_usual(field, "opacity", mesh.opacity, 1, kShare);
+  unless_usual(field, "slack", mesh.slack, 0, {0});
 }
 
 void describe(Is<AreaLight> auto& light, auto& field) {
@@ -136,6 +139,7 @@ void describe(Is<LightBlocker> auto& blocker, auto& field) {
 // All but its "type".
 void describe(Is<Light> auto& light, auto& field) {
   field("name", light.name, {});
+  unless_usual(field, "id", light.id, "");
   field("group", light.group, {});
   std::visit([&](auto& source) { describe(source, field); }, light.source);
   unless_usual(field, "exposure", light.exposure, 0, {-32, 32});

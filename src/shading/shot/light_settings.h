@@ -95,6 +95,11 @@ inline constexpr uint32_t kImageCells = 8;
 struct MeshShape {
   std::vector<Vec3d> positions;
   std::vector<std::array<uint32_t, 3>> triangles;
+  // The object of the scene that it lies on, if any. What a shot's `objects` and `emitters` say of
+  // that holds for the light, as it would for the object's own glow.
+  std::string object;
+  float opacity = 1;  // That of the object. Below one, the camera sees the light only on that.
+  float slack = 0;    // How far it may stray from the object as they move.
 };
 
 // A factor on an area light's radiance, by the direction in which a ray leaves it.
@@ -192,6 +197,8 @@ struct Light {
   float specular = 1;            // and this that of all other lobes. The camera sees neither.
   std::vector<LightKey> motion;  // At even steps of time. The last is as the shutter closes.
   std::vector<LightBlocker> blockers;
+  // Tells it from others of its name, at every frame. It is empty if its name does that.
+  std::string id;
 };
 
 // Its position or its centre, which for a mesh is the mean of its positions; or else zero.
