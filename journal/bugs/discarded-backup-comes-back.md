@@ -1,6 +1,6 @@
 # A backup that was removed or refused comes back, and restores without its scenes
 
-**Status:** fixed. **Kind:** other promise. **Reproductions:** none on a real farm.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** none on a real farm.
 
 **How it showed.** A put of a backup's records failed, and landed minutes later. By then the backup had been given up or removed, its pin deleted, and its blobs collected. A new farm listed it and restored it with exit 0,
 and had scenes and finished jobs with no bytes. The missing pin also stopped all collection.
