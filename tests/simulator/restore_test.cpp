@@ -125,6 +125,55 @@ TEST_F(Restore, DeletionsThatWereSentBeforeItTakeNothingThatIsPushedAfterIt) {
   EXPECT_FALSE(new_etcd_has("disowned/0"));
 }
 
+// Each blob of the docks has a copy that is condemned, and one that the later backup needs.
+TEST_F(Restore, OneOfAnEarlierBackupLeavesALaterOneWhole) {
+  old_.gate = [](auto&, std::string_view verb, auto&) {
+    return verb == "remove" ? Fate::kIsDelayed : Fate::kPasses;
+  };
+  ASSERT_TRUE(old_.renders(docks_));
+  ASSERT_EQ(old_.remove(docks_), "");
+  ASSERT_TRUE(old_.run_until([&] { return !old_.delayed.empty(); }, 1min));
+  ASSERT_TRUE(old_.renders(docks_));
+  ASSERT_EQ(old_.ask(Site::backup_change(pb::BackupChange::MAKE, "later")).message(), "");
+  old_.stop(kCoordinator);
+
+  new_.gate = [](auto&, std::string_view verb, const std::string& key) {
+    return verb == "get" && has(key, "/blobs/") ? Fate::kFails : Fate::kPasses;
+  };
+  restore_until([&] { return new_etcd_has("restored"); });
+  new_.run_for(1min);
+  old_.land_delayed_calls();
+  for (const auto& blob : docks_.blobs.all()) ASSERT_TRUE(bucket_.has(Ledger::blob(blob.first)));
+}
+
+TEST_F(Restore, ARemovedBackupThatLandsAgainCountsForNoFarm) {
+  const auto [key, records] = *bucket_.objects().lower_bound("backups/");
+  ASSERT_EQ(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(), "");
+  old_.stop(kCoordinator);
+  bucket_.put(key, records);
+  EXPECT_EQ(new_.list_backups().backups_size(), 0);
+  EXPECT_THAT(new_.restore(), HasSubstr("has no backup"));
+}
+
+TEST_F(Restore, ABackupCanBeRemovedFromAFullStore) {
+  bucket_.is_full = true;
+  ASSERT_EQ(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(), "");
+  EXPECT_EQ(objects_with("nightly"), 0);
+  bucket_.is_full = false;
+  old_.run_for(30s);
+  EXPECT_EQ(objects_with("discarded/"), 1);
+}
+
+TEST_F(Restore, APinLeavesAFullStoreThatGivesNoReason) {
+  old_.gate = [](auto&, std::string_view verb, auto&) {
+    return verb == "put" ? Fate::kFails : Fate::kPasses;
+  };
+  EXPECT_THAT(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(),
+              HasSubstr("in trouble"));
+  old_.run_for(3min);
+  EXPECT_EQ(objects_with("nightly"), 0);
+}
+
 TEST_F(Restore, IsRefusedForGoodWhileTheStoreIsFull) {
   bucket_.is_full = true;
   EXPECT_THAT(new_.restore(), HasSubstr("it is full"));
