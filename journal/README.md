@@ -80,6 +80,8 @@ the commits that it cites.
 | [what-stored-means](what-stored-means.md) | When is something in the store? | When a look at this store, begun after the question, finds all that the records need. | - |
 | [replacing-a-farm](replacing-a-farm.md) | How is a replaced farm kept from harming the restored one? | The restore claims the store first, and every farm lists the claims after it acts. | One listing for each order |
 | [one-ledger-of-room](one-ledger-of-room.md) | Who gets the disks' room? | Last copies, then the first job and its scene, then repairs, then the rest, all by volume. | - |
+| [work-under-way](work-under-way.md) | Why do many workers on few cores repeat their work? | Equal workers were relieved, and a tile that moves loses its work. Only the first is mended. | - |
+| [simulating-restores](simulating-restores.md) | Does every backup restore, whenever a leader dies? | Two simulated farms share a store, and a leader is killed between any two steps. | - |
 | [pacing-the-store](pacing-the-store.md) | How do hundreds of workers share a small store? | The leader has one window for all uploads, and each node one for its reads. | At most 1 GB of blobs on its way in |
 | [a-durable-store](a-durable-store.md) | How does a farm outlast all its workers? | A folder or a bucket is the last source of every blob and finished tile. | All workers destroyed, and no image lost |
 | [workers-come-and-go](workers-come-and-go.md) | What if workers are reclaimed, slow or dead? | They hand over last copies, are given work by their speed, and are forgotten. | Four slow workers: 1.7 s a frame, against 1.9 without them |

@@ -1,6 +1,6 @@
 # Work that is under way
 
-**Decision:** A tile's open units follow it to its next first keeper, and speed is judged by the CPU time that lasts. **Date:** 2027-01-09. **Status:** in use.
+**Decision:** A tile's open units follow it to its next first keeper, and speed is judged by the CPU time that lasts. **Date:** 2027-01-09. **Status:** only the measure of speed is in use.
 
 ## The problem
 
@@ -20,3 +20,11 @@ The first guess was that workers that often rest only seem fast. They do, but th
 Asking only the last keeper probably failed because tiles moved again before it had its own answer.
 
 What the third row still wasted was speculation. The first piece to end, after 50 s, made all the others overdue, since a stolen piece's usual time was capped at 4 s. The quickest piece of late is now a measure too, up to 30 s.
+
+## Why the rest was taken out
+
+The moves, the spacing of deals, the patience before speculating and the count of discarded paths are in bcb50828. With them the reproduction ended after 1.1 times a frame's rays, but:
+
+- `Stalls.NoCountFallsIfEtcdForgetsOnlyCountsAndAKeeperIsLost` had no preview in 60 s, perhaps for that patience, which can reach 90 s.
+- `WorkUnderWay.OutlastsTheDealingOfTilesToNewcomers` still discarded 35% of the frame.
+- Nobody had tried them with workers that are really slow or frozen.

@@ -1,6 +1,6 @@
 # Many workers on few cores traced the same pieces over and over
 
-**Status:** fixed. **Kind:** hang. **Reproductions:** `stress/many_workers_repeat_their_work`.
+**Status:** open. **Kind:** hang. **Reproductions:** `stress/many_workers_repeat_their_work`.
 
 **How it showed.** With no fault, 100 workers of 96 MB on three cores cast over five times a frame's rays, and recorded none of it. `explain` said that 6% of the paths were traced twice.
 
@@ -14,8 +14,10 @@
 
 Besides, a keeper with no piece of its own gave out all its stolen pieces again after 1.5 s, which was up to 35% of the frame.
 
-**Fix.** [A tile's work moves with it](../work-under-way.md), the usual speed is one that lasts, and deals are spaced by progress. A keeper that has seen no piece end tries one again before the rest. `discarded_paths` counts what is still thrown away, and `explain` shows it.
+**Fixed so far.** The usual speed is one that lasts, so equal workers are seldom relieved.
 
-**Test.** `TileMovesTest`, `WorkUnderWay.OutlastsTheDealingOfTilesToNewcomers`, `SpeedsTest.IsNotMisledByWorkersThatHaveACoreToThemselvesInTurn`, `SpeedsTest.LeavesAloneTheBusiestOfEqualWorkersThatShareCores`, `TileSchedulerTest.AKeeperThatHasSeenNoPieceEndTriesOneAgainBeforeTheRest` and `JobAccounts.CountsDiscardedWorkWhetherItIsReportedOrOnlyShowsAsASurplus`.
+**What is left.** A tile that does move still loses its work, and `explain` does not count that. [The attempt at the rest](../work-under-way.md) is bcb50828 and the two commits before it.
 
-**Cost.** One call to each former keeper when tiles move. One that is frozen holds those tiles up for 2 to 10 s. A newcomer may only steal for a while.
+**Test.** `SpeedsTest.IsNotMisledByWorkersThatHaveACoreToThemselvesInTurn` and `SpeedsTest.LeavesAloneTheBusiestOfEqualWorkersThatShareCores`. What is left is shown by `WorkUnderWay.OutlastsTheDealingOfTilesToNewcomers` of that attempt, which needs its counter.
+
+**Cost.** None is known.
