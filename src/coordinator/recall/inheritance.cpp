@@ -27,7 +27,7 @@ bool Inheritance::knows_what_is_needed() const {
   return !context_.holds.is_changing() &&
          std::ranges::all_of(library_.scenes(), [&](const auto& entry) {
            const BlobId index = blob_id(entry.second.record().index());
-           return entry.second.knows_its_blobs() ||
+           return entry.second.knows_its_blobs() || entry.second.is_held_by_filter() ||
                   (!context_.store.has(index) && directory_.holders(index).empty());
          });
 }

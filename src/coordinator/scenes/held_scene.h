@@ -83,6 +83,7 @@ class HeldScene {
   void unpin(uint32_t job) { pins_.erase(job); }
   const std::set<uint32_t>& pins() const { return pins_; }
   bool is_pinned() const { return !pins_.empty(); }
+  bool is_held_by_filter() const { return is_held_by_filter_; }
   bool knows_its_blobs() const { return footprint_.has_value() || !is_readable_; }
   // Whether its index alone would pass the worker's budget.
   bool is_too_large_for(WorkerNumber worker) const;

@@ -16,7 +16,6 @@ constexpr RecordKind kKinds[] = {
     // What is known of the objects in the folder.
     {"condemned", true, false},
     {"doubted", true, false},
-    {"discarded-backups", true, false},
     {"disowned/", true, false},
     // What either farm has done for good.
     {"revoked/", true, true},
@@ -26,6 +25,7 @@ constexpr RecordKind kKinds[] = {
     {"history", false, false},
     {"stamps/", false, false},
     {"backing-up", false, false},
+    {"discarded-backups", false, false},
     {"arriving", false, false},
     {"inherited", false, false},
     // What is about the new farm's coordinators, and what the Restorer writes last.
