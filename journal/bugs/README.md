@@ -6,6 +6,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
+- [Many workers on few cores traced the same pieces over and over](many-workers-repeat-their-work.md): `stress/many_workers_repeat_their_work`
 - [`--frames` of a bake is refused even where its pose is the one that is meant](baked-frame-is-refused.md): `break-shots/right_frames_are_refused`
 - [`timeCodesPerSecond = 0` spins for ever](zero-time-codes-a-second-hangs.md): `public/zero_time_codes_a_second_hangs`
 - [One worker that reaches no gateway stalls all pushes](worker-without-gateway-stalls-pushes.md): `known/worker_without_gateway_stalls_pushes`
@@ -59,8 +60,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Tokens in a .mtlx file's names are not replaced](materialx-file-tokens-called-missing.md): `public/materialx_file_tokens_called_missing`
 - [`channels` within a node's definition in a .mtlx file is ignored](materialx-channels-in-definition-ignored.md): `public/materialx_channels_in_definition_ignored`
 - [The bar in a light path expression binds more loosely than in OSL](lpe-bar-binds-loosely.md): `specs/lpe-bar-binds-loosely`
-- [`ferry live` can write every light of the scene into the shot file](live-saves-every-light.md)
-- [`ferry live` refuses to save a shot file that was broken and then deleted](live-refuses-to-save-a-deleted-file.md)
 - [Five slips in the keys and notices of `ferry live`](live-keys-and-notices-slip.md)
 - [In `ferry live`, a solo is hidden once Find is cleared](live-hides-a-solo.md)
 - [In `ferry live`, a double click does not reset a blocker's or a door's slider](live-does-not-reset-blockers.md)
@@ -98,6 +97,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [Restoring an earlier backup spoils a later one](restore-spoils-a-later-backup.md)
 - [Undo stuck once the source renamed a changed light](live-undo-sticks-after-a-source-save.md): `break-shots/live_undo_sticks_after_a_source_save`
 - [One small disk in a rack stopped all repairs](small-disk-stops-repairs.md): `coordinator/small_disk_in_a_rack_stops_repairs`
 - [A queue of frames stopped the handover of last copies](queue-blocks-handover.md): `coordinator/queue_blocks_handover`
@@ -456,7 +456,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A repair filled a volume that workers share](repair-fills-shared-volume.md): `coordinator/repair_fills_a_shared_volume`
 - [Paused jobs kept the push that they waited for off the disks](paused-queue-refuses-its-scene.md): `coordinator/paused_queue_refuses_its_own_scene`
 - [Tries past their time kept a scene off the disks](old-tries-keep-scenes-off.md): `promises/old_tries_keep_scenes_off_the_disks`
-- [Many workers on few cores traced the same pieces over and over](many-workers-repeat-their-work.md): `stress/many_workers_repeat_their_work`
 - [Jobs that fitted no worker were accepted, and held up others](jobs-that-fit-no-worker.md): `coordinator/refine_skips_the_memory_check`, `operator/oversized_shot_accepted_at_zero_workers`
 - [A drain took the only workers that a job fitted](drain-leaves-no-worker-for-a-job.md): `coordinator/drain_leaves_no_worker_for_a_job`
 - [Cancelled tries shut a farm with a store for good](cancelled-tries-shut-the-farm.md): `promises/cancelled_tries_shut_a_farm_with_a_store`
@@ -534,6 +533,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [`ferry live` can write every light of the scene into the shot file](live-saves-every-light.md)
+- [`ferry live` refuses to save a shot file that was broken and then deleted](live-refuses-to-save-a-deleted-file.md)
+- [A backup that was removed or refused comes back, and restores without its scenes](discarded-backup-comes-back.md)
 - [A source that could not be pushed blocked Save](unpushed-source-blocks-save.md): `break-shots/live_drops_a_source_saved_in_an_outage`
 - [A second sun broke a shot that `ferry live` had saved](second-sun-breaks-a-shot.md): `break-shots/second_sun_breaks_a_saved_shot`
 - [A print was refused if an object or a material was named `keys`](print-of-keys-is-refused.md): `break-shots/print_of_a_piano_is_refused`

@@ -1,6 +1,6 @@
 # `ferry live` refuses to save a shot file that was broken and then deleted
 
-**Status:** open. **Kind:** other broken promise. **Reproductions:** the steps below.
+**Status:** fixed. **Kind:** other broken promise. **Reproductions:** the steps below.
 
 **How it showed.** The page says "Save writes it again", and Save refuses.
 
@@ -8,6 +8,6 @@
 
 **Cause.** From reading the code: `Session::save` refuses while `file_error_` is set, and the file's going does not clear that.
 
-**Fix.** None has been tried.
+**Fix.** It went with [the one way to lay a shot](../one-way-to-lay-a-shot.md), which saves a light by its name or id, and lets Save write a file that has gone.
 
-**Test.** `system.live_controls.Saving.test_a_file_that_was_broken_and_then_deleted_is_written_again`, which is marked as expected to fail.
+**Test.** `system.live_controls.Saving.test_a_file_that_was_broken_and_then_deleted_is_written_again`.

@@ -198,7 +198,10 @@ void Crunch::finish() {
     }
   };
   await_all();
-  await(kTimeForAJob, [this]() -> std::string {
+  // No image expires for room that is on workers which may only be booting.
+  const bool awaits_workers =
+      !scenario_.has_store && !std::ranges::all_of(status_.workers(), &pb::WorkerInfo::up);
+  await(kTimeForAJob + (awaits_workers ? kBootingTime : Duration{}), [this]() -> std::string {
     const pb::ApiResponse answer = ask(frame("crunch/last", "newcomer", 1));
     return answer.has_job() ? "" : "the idle farm refuses a small frame: " + answer.message();
   });

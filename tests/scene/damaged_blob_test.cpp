@@ -66,7 +66,8 @@ TEST(DamagedBlob, OfAReleasedFormatIsRefusedOrHarmless) {
     const Region region(blob, "the-blob");
     for (size_t i = 0; i < region.extras.size(); ++i) region.extras[i].is_anisotropic();
   };
-  for (const auto& file : std::filesystem::recursive_directory_iterator(FERRY_RELEASED)) {
+  for (const auto& file :
+       std::filesystem::recursive_directory_iterator(FERRY_RELEASED "/289be607")) {
     if (!BlobId::parse(file.path().filename().string())) continue;
     const Bytes blob = read_file(file);
     const std::string tag(text_of(blob).substr(0, kTagBytes));

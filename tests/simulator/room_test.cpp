@@ -303,6 +303,8 @@ TEST_F(RoomWithAStore, TriesPastTheirTimeMakeWayForAScene) {
   ask(cancel);
   run_for(10s);
   for (Machine* machine : workers()) machine->disk.set_capacity(kDiskReserve);
+  // An idle scene that loses regions is left to the store.
+  for (Machine* machine : {workers()[0], workers()[1]}) farm_.lose(*machine);
   run_for(Hoarder::kKeepImages);
   ASSERT_TRUE(ask_about_the_farm().scenes(0).shelved());
   EXPECT_TRUE(is_done_within(submit(frame(1)), 60s));

@@ -463,7 +463,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     std::for_each(document[part].begin(), document[part].end(), note_groups);
   }
   // Its checksums go by names, of which one may be "keys".
-  if (document.is_object()) document.erase(std::string(kPrintedKey));
+  if (document.contains(kPrintedKey)) document[std::string(kPrintedKey)].clear();
   if (frame) document = at_frame(document, *frame, place);
   const bool has_named_lights = document.contains("lights") && document["lights"].is_object();
   const Json named_lights = has_named_lights ? std::move(document["lights"]) : Json();

@@ -28,8 +28,7 @@ class Saving(LiveTest):
         live.ask("add", type="point", target=[0, 0, 0])
         live.change(lights_by_id={moon: {"exposure": None}})
         live.ask("save")
-        with self.known_bug("live-saves-every-light"):
-            self.assertLessEqual(len(json.loads(file.read_text())["lights"]), 2)
+        self.assertLessEqual(len(json.loads(file.read_text())["lights"]), 2)
 
     def test_a_file_that_was_broken_and_then_deleted_is_written_again(self):
         self.set_up(1, json.dumps(VIEW))
@@ -39,8 +38,7 @@ class Saving(LiveTest):
         self.live.await_state(lambda state: state["file_has_gone"])
         with contextlib.suppress(Refusal):
             self.live.ask("save")
-        with self.known_bug("live-refuses-to-save-a-deleted-file"):
-            self.assertTrue(self.file.exists())
+        self.assertTrue(self.file.exists())
 
 
 class Panel(LiveTest):

@@ -369,7 +369,7 @@ class Upgraded(PageTest):
         browser.find(f"aside a[href='#/jobs/{new}']").click()
         browser.await_text("h1", f"Job {new}")
 
-        self.ferry("remove", "cards", "--images")
+        self.ferry("remove", self.status(old)["scene"], "--images")
         browser.find(f"aside a[href='#/jobs/{old}']").click()
         wait_until(lambda: browser.driver.current_url.endswith(f"#/jobs/{new}"), "the new job")
         self.assertEqual(browser.faults(), [])
