@@ -6,6 +6,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
+- [A farm that d44ac740 restored takes no order if it is upgraded while its store is down](upgraded-restored-farm-needs-its-store.md)
+- [Two programs that poll for backups starve each other](polled-backups-starve-each-other.md)
+- [A job is taken back without its scene, and a push does not revive it](jobs-come-back-without-their-scene.md)
+- [A restore that exits 75 can leave its claim on the store](impatient-restore-leaves-its-claim.md)
+- [An upgrade deletes a backup that d44ac740 made under a removed name](going-back-loses-a-reused-backup-name.md)
+- [A farm cannot move back to a location that was emptied](emptied-former-store-is-never-marked.md)
 - [Many workers on few cores traced the same pieces over and over](many-workers-repeat-their-work.md): `stress/many_workers_repeat_their_work`
 - [`--frames` of a bake is refused even where its pose is the one that is meant](baked-frame-is-refused.md): `break-shots/right_frames_are_refused`
 - [`timeCodesPerSecond = 0` spins for ever](zero-time-codes-a-second-hangs.md): `public/zero_time_codes_a_second_hangs`
@@ -97,6 +103,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [A restore on a mirror deleted the mirror's older backups](restore-deletes-a-mirrors-backups.md)
 - [Restoring an earlier backup spoils a later one](restore-spoils-a-later-backup.md)
 - [Undo stuck once the source renamed a changed light](live-undo-sticks-after-a-source-save.md): `break-shots/live_undo_sticks_after_a_source_save`
 - [One small disk in a rack stopped all repairs](small-disk-stops-repairs.md): `coordinator/small_disk_in_a_rack_stops_repairs`
@@ -453,6 +460,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: hangs
 
+- [One unreadable index locked a restored farm](bad-index-locks-a-restored-farm.md)
 - [A repair filled a volume that workers share](repair-fills-shared-volume.md): `coordinator/repair_fills_a_shared_volume`
 - [Paused jobs kept the push that they waited for off the disks](paused-queue-refuses-its-scene.md): `coordinator/paused_queue_refuses_its_own_scene`
 - [Tries past their time kept a scene off the disks](old-tries-keep-scenes-off.md): `promises/old_tries_keep_scenes_off_the_disks`
