@@ -25,3 +25,4 @@ A full failure domain stops counting in `Membership`, as one that is down does. 
 A job is too large for the disks only by their whole size, since other files may fill them for a while.
 
 `ferry_simulator --cramped` checks that no disk fills, that no region is lost, and that every job ends.
+Its last wait is longer by the booting time when workers are down and there is no store, since the farm then waits for them by design. Seed 4 failed without that. The mode has not been run on a thousand seeds.

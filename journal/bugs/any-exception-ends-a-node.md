@@ -13,3 +13,5 @@
 **Test.** `protocol.Boundaries`, and `worker.ATurn.ThatThrowsWhatFerryDidNotMeanBlamesItsRays`.
 
 **Cost.** A handler that throws half way may leave its work undone. Timers, and the callbacks of pool work, are no boundaries: what they throw still ends the node.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

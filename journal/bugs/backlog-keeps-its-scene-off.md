@@ -13,3 +13,5 @@
 **Test.** `simulator.RoomWithAStore.ABacklogFarLargerThanTheDisksIsTracedInTurn`, `simulator.Crunch.EveryJobEndsOnCrampedDisks`.
 
 **Cost.** That scene is dealt after 3 s.
+
+**Attempts to break it.** None yet by anyone but its author.

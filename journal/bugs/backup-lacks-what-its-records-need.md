@@ -14,3 +14,5 @@ An image that some store has had, and that is lost for good, stops backups as su
 **Test.** `BackupMaking.WhatTheStoreHasLostIsStoredAgainFirstAndIsPinned`, `NoneIsMadeWithPartOfAnImage` and `NoneIsMadeWithoutTheSkyOfAWaitingJob`.
 
 **Cost.** A backup reads every scene's index. A lack that only the new listing shows is waited on for 10 s.
+
+**Attempts to break it.** An independent tester of the store tried the fixes of that area together, not this one alone. That found [starved backups](polled-backups-starve-each-other.md), [a reused name](going-back-loses-a-reused-backup-name.md) and [an emptied location](emptied-former-store-is-never-marked.md).

@@ -13,3 +13,5 @@
 **Test.** None in the suite.
 
 **Cost.** None.
+
+**Attempts to break it.** None yet by anyone but its author.

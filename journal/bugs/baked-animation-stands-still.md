@@ -13,3 +13,5 @@
 **Test.** `test_every_door.py`.
 
 **Cost.** A baked pbrt scene with motion blur cannot be told from an animation, so it too needs such keys, or `--allow motion`.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

@@ -13,3 +13,5 @@
 **Test.** `test_each_prim_keeps_its_scale_of_blur`, of `system.usd_organisation.Assets`.
 
 **Cost.** One more instance for each copy and each such scale.
+
+**Attempts to break it.** None yet by anyone but its author.

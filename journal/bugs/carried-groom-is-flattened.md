@@ -13,3 +13,5 @@
 **Test.** `test_a_groom_is_as_thick_if_it_travels`, of `system.usd_organisation.Assets`.
 
 **Cost.** A groom whose uneven scale is animated is baked for each frame. The stage's own instances still flatten curves, as the manual says: each stretch would need a copy of the prototype.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `scene_names.ChangeKeys`, and `Signing.AChangeKeyIsOneCallersForOneChangeAtAnyVersion`.
 
 **Cost.** One short hash for each push, removal and tidy.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `simulator.Restore.AReplacedFarmSendsNoDeletion`, `simulator.Restore.DeletionsThatWereSentBeforeItTakeNothingThatIsPushedAfterIt`.
 
 **Cost.** A restored farm takes no order until it has listed the store and read its scenes' indices. etcd has 8 bytes for each disowned copy while any is left.
+
+**Attempts to break it.** An independent tester of restores tried the fixes of that area together, not this one alone. That found [a mirror's lost backups](restore-deletes-a-mirrors-backups.md), [a locked farm](bad-index-locks-a-restored-farm.md), [a claim that stays](impatient-restore-leaves-its-claim.md) and [an upgrade in an outage](upgraded-restored-farm-needs-its-store.md).

@@ -13,3 +13,5 @@
 **Test.** `simulator.RoomWithAStore.FramesThatWaitOnlyForTheStoreHaveLeftTheQueue`.
 
 **Cost.** During an outage the leader may have more open jobs than `queue`, within its memory and `kept-jobs`.
+
+**Attempts to break it.** None yet by anyone but its author.

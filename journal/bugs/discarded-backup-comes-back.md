@@ -16,3 +16,5 @@ A full store must still be emptied, so there the pin goes first, and the tombsto
 **Test.** `simulator.Restore.ARemovedBackupThatLandsAgainCountsForNoFarm`, `simulator.Restore.ABackupCanBeRemovedFromAFullStore`, `simulator.Restore.APinLeavesAFullStoreThatGivesNoReason`.
 
 **Cost.** One empty object stays for each backup that is removed, and each listing of backups lists those too. On a full server that does not say so, a removal exits 75, and the pin goes about two minutes later.
+
+**Attempts to break it.** None yet by anyone but its author.

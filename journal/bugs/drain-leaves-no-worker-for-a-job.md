@@ -13,3 +13,5 @@
 **Test.** `simulator.Room.TheLastWorkerThatAJobFitsIsNotDrainedOrIsUsedAllTheSame`.
 
 **Cost.** Such a drain exits 75 until the job has ended.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -14,3 +14,5 @@ The fuzzer now decodes a ray to change it, since no change of bytes sets a field
 **Test.** `worker.APeersRay`.
 
 **Cost.** A few comparisons for each ray that arrives.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -13,3 +13,5 @@
 **Test.** `test_a_twins_edit_stays_with_it_when_nodes_are_added_and_reordered` in `test_changed_sources.py`.
 
 **Cost.** A twin whose node is renamed, or is moved and has no name of its own, is a new light, so a print's edit of it lapses.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

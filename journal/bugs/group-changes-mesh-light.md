@@ -13,3 +13,5 @@
 **Test.** `test_it_keeps_what_its_surface_and_its_primvars_say`, of `system.usd_organisation.MeshLights`.
 
 **Cost.** None.
+
+**Attempts to break it.** None yet by anyone but its author.

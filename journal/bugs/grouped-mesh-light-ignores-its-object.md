@@ -13,3 +13,5 @@
 **Test.** `test_it_obeys_what_a_shot_says_of_its_object`, of `system.usd_organisation.MeshLights`.
 
 **Cost.** 16 bytes for each area light. Such a light is no longer a part of the object `lights`. A scene that was baked earlier has to be baked again to gain this.
+
+**Attempts to break it.** None yet by anyone but its author.

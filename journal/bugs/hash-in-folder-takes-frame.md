@@ -13,3 +13,5 @@
 **Test.** `cli.FramesOption.AFolderThatExistsKeepsItsHash`.
 
 **Cost.** None.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `test_lights_that_are_switched_off_leave_the_stage_dark`, of `system.usd_organisation.Lamps`.
 
 **Cost.** A stage with no light loads the payloads that other frames show. One with a light no longer searches at all.
+
+**Attempts to break it.** None yet by anyone but its author.

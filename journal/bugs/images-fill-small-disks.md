@@ -13,3 +13,5 @@
 **Test.** `simulator.Room.TilesGoPastSmallDisksThoughHalfAreSmall`, `coordinator.RoomApart.ALargeDiskCountsOnlyAsFarAsOthersCanMatchIt`.
 
 **Cost.** With three copies on three workers, the smallest disk limits the frames.
+
+**Attempts to break it.** None yet by anyone but its author.

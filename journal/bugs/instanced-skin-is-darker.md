@@ -13,3 +13,5 @@
 **Test.** `test_only_its_own_mesh_bounds_a_walk` and `test_the_same_holds_for_a_shots_subsurface`, of `system.usd_organisation.Assets`. The kernel probe has an instance with a lining.
 
 **Cost.** A hash where a walk meets a surface of an instance. Each named mesh has its own record of its materials, and its triangles have new ids. Two meshes of one prototype that share a material are still one body if only a shot gives them subsurface.
+
+**Attempts to break it.** None yet by anyone but its author.

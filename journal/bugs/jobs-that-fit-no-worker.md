@@ -13,3 +13,5 @@
 **Test.** `simulator.Room.ARefinementThatFitsNoWorkerIsRefused`, `simulator.RoomWithAStore.AShotThatFitsNoKnownWorkerIsRefusedThoughAllAreDown`, `simulator.RoomWithAStore.AJobTooLargeForTheWorkersThatComeStopsNoOtherAndIsKept`.
 
 **Cost.** Such a job keeps its place in the queue until it runs or is cancelled.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -14,3 +14,5 @@ keeps its spare copies if deleting them would leave it with strangers.
 **Test.** `FilmLedger.TilesThatMoveForANewcomerStayOnNeighbours`.
 
 **Cost.** A tile that moves is often fetched by two workers and not one.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

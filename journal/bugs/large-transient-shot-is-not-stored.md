@@ -15,3 +15,5 @@
 **Cost.** On a farm with a store, each edit of a shot of over 64 KB in `ferry live` waits for the store.
 
 **What remains.** With a store, a count is still shown once a worker has it that has been alone for 3 s. There is no second disk then. If that one is lost, the count stands, and a job that goes on traces the same samples again.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -13,3 +13,5 @@
 **Test.** `BackupMaking.LateDeletionsOfARemovedOneSpareItsNamesake`, `OneIsGivenUpThoughTheStoreCanNeitherPutNorDelete` and `ALatePutBringsNoRemovedOneBack`.
 
 **Cost.** New keys for backups and pins. Those of d44ac740 are still read. That release honours the new pins, but does not list the new backups.
+
+**Attempts to break it.** An independent tester of the store tried the fixes of that area together, not this one alone. That found [starved backups](polled-backups-starve-each-other.md), [a reused name](going-back-loses-a-reused-backup-name.md) and [an emptied location](emptied-former-store-is-never-marked.md).

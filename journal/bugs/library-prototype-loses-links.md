@@ -13,3 +13,5 @@
 **Test.** `test_a_link_within_a_prototype_is_never_dropped`, of `system.usd_organisation.Lamps`.
 
 **Cost.** Such a stage is refused, and is not drawn as its plain reference is.
+
+**Attempts to break it.** None yet by anyone but its author.

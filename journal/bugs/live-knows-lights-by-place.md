@@ -13,3 +13,5 @@
 **Test.** `live.PageChanges.DoNotPassToANewLightInTheDeletedOnesPlace`.
 
 **Cost.** An unnamed light of which one save changes every value counts as new.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

@@ -13,3 +13,5 @@
 **Test.** `test_every_door.py`.
 
 **Cost.** The page waits while a source is read. A file that the source only refers to is not watched, and shows with the next final.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

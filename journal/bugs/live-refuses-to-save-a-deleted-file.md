@@ -11,3 +11,5 @@
 **Fix.** It went with [the one way to lay a shot](../one-way-to-lay-a-shot.md), which saves a light by its name or id, and lets Save write a file that has gone.
 
 **Test.** `system.live_controls.Saving.test_a_file_that_was_broken_and_then_deleted_is_written_again`.
+
+**Attempts to break it.** None yet by anyone but its author.

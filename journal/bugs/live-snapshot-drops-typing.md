@@ -13,3 +13,5 @@
 **Test.** `test_live_buttons.py`.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

@@ -13,3 +13,5 @@
 **Test.** `test_undo_and_snapshots_outlast_the_renaming_of_a_changed_light` in `test_changed_sources.py`.
 
 **Cost.** The text is read once for each change in a part that does not fit.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

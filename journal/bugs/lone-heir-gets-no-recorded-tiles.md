@@ -13,3 +13,5 @@
 **Test.** `FilmLedgerTest.ALoneHeirIsGivenTheRecordedStateBeforeALaterOne` and `FilmKeeperTest.FetchesItsOwnTilesFirstAndTheRecordedStateBesideALaterOne`.
 
 **Cost.** Such a tile may be fetched twice, and one unit of it begun again.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -13,3 +13,5 @@
 **Test.** `OpenJobsTest.ImagesThatWaitToBeTracedAgainHoldUpNoRepair`.
 
 **Cost.** An image that nobody has asked for in 5 s may lose its place in line to 32 others that are to be traced again.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

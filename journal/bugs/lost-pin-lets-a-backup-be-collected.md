@@ -13,3 +13,5 @@
 **Test.** `BackupMaking.NothingIsCollectedWhileOneHasLostItsPin`.
 
 **Cost.** One more listing for each batch of deletions.
+
+**Attempts to break it.** An independent tester of the store tried the fixes of that area together, not this one alone. That found [starved backups](polled-backups-starve-each-other.md), [a reused name](going-back-loses-a-reused-backup-name.md) and [an emptied location](emptied-former-store-is-never-marked.md).

@@ -13,3 +13,5 @@
 **Test.** `worker.LargeTiles`.
 
 **Cost.** Frames with over 32 sums in a pixel have smaller pieces in their first passes. The eight tiles are a count of the worst case, so some frames are refused that would have fitted. Such a frame that is unfinished at an upgrade waits, and says so, until the workers have more memory (`worker/upgrade_strands_layered_frames`, on workers of 48 MB). To run it uncounted could kill them.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

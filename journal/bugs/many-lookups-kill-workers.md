@@ -14,3 +14,5 @@ A path with over 12 vertices also goes back once the turn's outbox is full, as t
 **Test.** `worker.ATurn.ParksNoMoreThanItHasRoomForAndLosesNoLight`, and `worker.ATurn.GivesBackLongPathsOnceItsOutboxIsFull`.
 
 **Cost.** A hit that goes back is textured once more.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

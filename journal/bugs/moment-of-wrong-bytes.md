@@ -14,3 +14,5 @@
 **Test.** `StoredMeansStored.AMomentOfWrongBytesCostsAnImageOnlyAMoment` and `ADamagedBlobStaysLostThroughTimeAndElections`.
 
 **Cost.** The leader reads doubted objects, four at a time, at intervals that grow from 1 s to 10 minutes.
+
+**Attempts to break it.** An independent tester of the store tried the fixes of that area together, not this one alone. That found [starved backups](polled-backups-starve-each-other.md), [a reused name](going-back-loses-a-reused-backup-name.md) and [an emptied location](emptied-former-store-is-never-marked.md).

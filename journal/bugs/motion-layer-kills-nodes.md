@@ -13,3 +13,5 @@
 **Test.** `protocol.Proofs` asks `develop_states`, with which keepers and the store's readers both answer, for every layer at every step. CI runs it under the address sanitizer.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -13,3 +13,5 @@
 **Test.** `LocalDisk.OneThatWasMovedNeitherWritesNorDeletesAtItsOldPath`, and `operators_slips.MovedFarm`.
 
 **Cost.** Two `stat` calls for each write and deletion.
+
+**Attempts to break it.** None yet by anyone but its author.

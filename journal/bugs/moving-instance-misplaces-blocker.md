@@ -13,3 +13,5 @@
 **Test.** `test_a_blocker_stands_where_its_own_prim_does_at_the_frame`, of `system.usd_organisation.Lamps`.
 
 **Cost.** None.
+
+**Attempts to break it.** None yet by anyone but its author.

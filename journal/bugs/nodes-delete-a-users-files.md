@@ -13,3 +13,5 @@
 **Test.** `operators_slips.SharedFolder`.
 
 **Cost.** None.
+
+**Attempts to break it.** None yet by anyone but its author.

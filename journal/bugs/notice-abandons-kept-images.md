@@ -15,3 +15,5 @@ The 540 images now take 1.7 s.
 **Test.** `KeptImages.WorkersWithNoticeHandOverAllThatAFarmMayKeep`, with 4,096 images, and `FilmKeeperTest.FetchesItsOwnTilesFirstAndTheRecordedStateBesideALaterOne`.
 
 **Cost.** The leader may have the tiles of 192 4K frames open for errands, where it had 96.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -15,3 +15,5 @@
 **Cost.** Workers that are stopped after their coordinators take their whole notice.
 
 **What remains.** A fault that outlasts the notice still leaves last copies on that disk, since the machine is then taken away. And a farm that is down to one worker has one disk, so it can keep only one copy. To stop there would save nothing that it has.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

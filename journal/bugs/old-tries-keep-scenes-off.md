@@ -13,3 +13,5 @@
 **Test.** `simulator.RoomWithAStore.TriesPastTheirTimeMakeWayForAScene`.
 
 **Cost.** None.
+
+**Attempts to break it.** None yet by anyone but its author.

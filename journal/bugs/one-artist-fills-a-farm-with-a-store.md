@@ -13,3 +13,5 @@
 **Test.** `simulator.RoomWithAStore.OneArtistGetsHalfOfTheTiles`, `simulator.RoomWithAStore.OneArtistGetsHalfOfTheDisks`.
 
 **Cost.** A lone artist can queue half as much on a small farm.
+
+**Attempts to break it.** None yet by anyone but its author.

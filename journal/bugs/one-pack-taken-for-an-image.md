@@ -13,3 +13,5 @@
 **Test.** `StoredMeansStored.AnImageThatLacksAPackIsCompletedWithNobodyAsking`.
 
 **Cost.** A listing reads every page of an image with over 1,000 packs, and not just the first.
+
+**Attempts to break it.** An independent tester of the store tried the fixes of that area together, not this one alone. That found [starved backups](polled-backups-starve-each-other.md), [a reused name](going-back-loses-a-reused-backup-name.md) and [an emptied location](emptied-former-store-is-never-marked.md).

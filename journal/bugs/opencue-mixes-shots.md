@@ -13,3 +13,5 @@
 **Test.** `test_pipeline.Examples.test_an_opencue_task_outlasts_a_full_farm_and_its_own_death`.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

@@ -13,3 +13,5 @@
 **Test.** `system.usd_grid_files.GridFiles`, whose five tests were seen to fail without the fix.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -13,3 +13,5 @@
 **Test.** `worker.AJobWhosePagesDoNotCome`.
 
 **Cost.** While several jobs are traced, those pools may be a quarter over their size.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -13,3 +13,5 @@
 **Test.** `simulator.Room.JobsThatWaitForAPushLetItOntoTheDisks`.
 
 **Cost.** Another bake may take some of that room meanwhile.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `render.ShotText.AnUneditedPrintIsNoShotAtAnyFrame`, and `test_every_door.py`.
 
 **Cost.** A print is longer. An earlier one must be printed again to gain this.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

@@ -13,3 +13,5 @@
 **Test.** `test_a_print_may_have_an_object_or_a_material_named_keys` in `test_changed_sources.py`.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

@@ -13,3 +13,5 @@
 **Test.** `render.ShotText.TwinsThatWerePrintedWithNoIdsFollowTheSceneThoughOneIsDeleted`, and `test_every_door.py`.
 
 **Cost.** A stage with instanced lights bakes to another id.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

@@ -13,3 +13,5 @@
 **Test.** `StoredMeansStored.APushStoresAgainWhatTheStoreHasLostUnnoticed` and `APushAsksForEveryLostBlobThatNoWorkerHas`.
 
 **Cost.** A push of known blobs lists the pages that have them, 16 at a time. A repeated push of one triangle to a local folder took 0.12 s, where it took 0.05 to 0.09 s. A new scene costs no call.
+
+**Attempts to break it.** An independent tester of the store tried the fixes of that area together, not this one alone. That found [starved backups](polled-backups-starve-each-other.md), [a reused name](going-back-loses-a-reused-backup-name.md) and [an emptied location](emptied-former-store-is-never-marked.md).

@@ -13,3 +13,5 @@
 **Test.** `usd_identity.ChangingFiles`, and `ChangedFile.AStreamWithNoStampStillSeesASave`.
 
 **Cost.** A `stat` for each loaded layer at each stretch of the walk. A layer that only gains a hard link or another mode during the reading is refused too, as an image is, and the command must be run again.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

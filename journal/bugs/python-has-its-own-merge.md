@@ -13,3 +13,5 @@
 **Test.** `test_every_door.py`.
 
 **Cost.** Such a submit needs the scene's index at the leader. A key that Python used before the upgrade is refused after it, as that of another shot.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

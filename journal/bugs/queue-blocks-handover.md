@@ -13,3 +13,5 @@
 **Test.** `simulator.Room.AQueueHoldsUpNoRepair`, `simulator.Room.LastCopiesAreHandedOverEvenIntoTheReserve`.
 
 **Cost.** Later jobs may have to wait for room after a repair. A handover may take a disk's reserve.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -14,3 +14,5 @@ A leader that finds its predecessor's backup whole in the store keeps it, since 
 **Test.** `BackupMaking.OneWhoseClientHasGivenUpIsNotMadeLater`.
 
 **Cost.** A program that sends the request once, and does not repeat it after the 503, gets no backup.
+
+**Attempts to break it.** An independent tester of the store tried the fixes of that area together, not this one alone. That found [starved backups](polled-backups-starve-each-other.md), [a reused name](going-back-loses-a-reused-backup-name.md) and [an emptied location](emptied-former-store-is-never-marked.md).

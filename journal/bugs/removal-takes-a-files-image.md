@@ -13,3 +13,5 @@
 **Test.** `scene_names.TwoNames`, and `JobBoard.NoOtherArtistSupersedesAJobWhileItIsBeingRecorded`. `released_farm` had relied on the bug to expire a job that came as a folder, and now removes that scene by its id.
 
 **Cost.** One write to etcd, the first time that a held scene is submitted under another name.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** None: only the manual changed.
 
 **Cost.** None.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `simulator.Room.RepairsLeaveTheReserveOfAVolumeThatWorkersShare`.
 
 **Cost.** One look-up in a hash table for each heartbeat.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `simulator.Room.AWorkerThatReturnsWithASmallerDiskFetchesOnlyWhatFits`.
 
 **Cost.** It gets the plan of each scene once more, and fetches a heartbeat later.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `simulator.Restore.AReplacedFarmThatStartsAgainTakesNoOrder`, `simulator.Restore.AReplacedFarmTakesNoOrderOnceItsLinkIsBack`, `simulator.Restore.AReplacedFarmWhoseWorkersAloneReachTheStoreCallsNothingStored`.
 
 **Cost.** With a store, one small listing for each order and at the end of each frame. No job is `done` while its leader cannot list the store, though its image is delivered.
+
+**Attempts to break it.** An independent tester of restores tried the fixes of that area together, not this one alone. That found [a mirror's lost backups](restore-deletes-a-mirrors-backups.md), [a locked farm](bad-index-locks-a-restored-farm.md), [a claim that stays](impatient-restore-leaves-its-claim.md) and [an upgrade in an outage](upgraded-restored-farm-needs-its-store.md).

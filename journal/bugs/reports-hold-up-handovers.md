@@ -16,3 +16,5 @@ A new leader that hears a process which ran before its election knows that the f
 `OpenJobsTest.AWorkerThatHasRestartedIsAwaitedOnlyUntilAnotherIsLost`.
 
 **Cost.** Some tiles may be copied that a restarted worker turns out to have. They are deleted as spares.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

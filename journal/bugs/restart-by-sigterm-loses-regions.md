@@ -15,3 +15,5 @@
 **Cost.** If workers are stopped one after another, the last takes its whole notice. SIGINT ends it at once.
 
 **What remains.** If every worker has notice at the same moment, all end at once, with their disks as they are. No handover can help there: SIGTERM does not say which of them will come back, so there is nobody to choose as the heir.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -13,3 +13,5 @@
 **Test.** None in the suite. Since `discarded/` is copied to a mirror too, the mirror no longer lists those backups, so the steps no longer reach the fix.
 
 **Cost.** None.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `simulator.OldState.TokensRevokedBeforeAndAfterABackupStaySoWhenItIsRestored`, `simulator.OldState.ATokenStaysRevokedThoughEtcdAndTheCoordinatorsForget`, `simulator.Restore.EveryKindOfRecordHasItsRule`.
 
 **Cost.** A record and an empty object for each revoked token.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `simulator.Restore.OneOfAnEarlierBackupLeavesALaterOneWhole`.
 
 **Cost.** None: such a farm takes no order until then either.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `system.late_revocation.LateRevocation`.
 
 **Cost.** One more SHA-256 of the token for each request.
+
+**Attempts to break it.** None yet by anyone but its author.

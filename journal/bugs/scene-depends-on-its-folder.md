@@ -13,3 +13,5 @@
 **Test.** `usd_identity.SameFiles`.
 
 **Cost.** Such scenes get a new id and other noise, once.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

@@ -13,3 +13,5 @@
 **Test.** `test_a_second_sun_leaves_the_first_its_id` in `test_changed_sources.py`.
 
 **Cost.** Turning an unnamed sun or spot in its source now refuses the shot, as moving a lamp does. So still does a new twin with the same type, place and direction.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

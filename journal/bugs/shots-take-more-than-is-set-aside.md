@@ -13,3 +13,5 @@
 **Test.** `protocol.MemoryBudget.CountsTheKeysAndListsThatAShotKeeps`. The replica has none.
 
 **Cost.** Such shots need larger workers. A replica still has its largest blob twice for a moment.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

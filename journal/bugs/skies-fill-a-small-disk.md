@@ -13,3 +13,5 @@
 **Test.** `simulator.Room.AWorkerWithNoRegionIsGivenTheIndexOnlyOnceItHasRoom`.
 
 **Cost.** Such a worker fetches them a heartbeat later.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `simulator.RoomInRacks.CopiesStayInOneRackOnlyWhileTheOtherHasNoRoom`, `simulator.RoomInRacks.AnAcceptedJobDoesWithoutARackThatHasNoRoomForItsImage`.
 
 **Cost.** With no store, new jobs and pushes exit 75 meanwhile, as when a whole rack is down.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `coordinator.JobNumbers.ALeaderThatComesBackFromASnapshotGivesOthers`.
 
 **Cost.** A run for each leap of the clock.
+
+**Attempts to break it.** An independent tester of restores tried the fixes of that area together, not this one alone. That found [a mirror's lost backups](restore-deletes-a-mirrors-backups.md), [a locked farm](bad-index-locks-a-restored-farm.md), [a claim that stays](impatient-restore-leaves-its-claim.md) and [an upgrade in an outage](upgraded-restored-farm-needs-its-store.md).

@@ -13,3 +13,5 @@
 **Test.** `protocol.Results.WhoseSplitSampleTakesASumOutOfRangeAreRefused`.
 
 **Cost.** One comparison for each sum of a piece, in a shot with a clamp.
+
+**Attempts to break it.** None yet by anyone but its author.

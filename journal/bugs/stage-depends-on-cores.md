@@ -13,3 +13,5 @@
 **Test.** `usd_identity.SameFiles`.
 
 **Cost.** None that can be measured.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

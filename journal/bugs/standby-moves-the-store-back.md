@@ -13,3 +13,5 @@
 **Test.** `simulator.OldState.AStandbyWithAFormerStoreDoesNotMoveTheFarmBack`.
 
 **Cost.** One write to etcd when a coordinator starts. Locations that a farm left under d44ac740 are not known.
+
+**Attempts to break it.** An independent tester of restores tried the fixes of that area together, not this one alone. That found [a mirror's lost backups](restore-deletes-a-mirrors-backups.md), [a locked farm](bad-index-locks-a-restored-farm.md), [a claim that stays](impatient-restore-leaves-its-claim.md) and [an upgrade in an outage](upgraded-restored-farm-needs-its-store.md).

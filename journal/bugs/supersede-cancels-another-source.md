@@ -13,3 +13,5 @@
 **Test.** `scene_names.Names`.
 
 **Cost.** Ten bytes in such a job's record.
+
+**Attempts to break it.** None yet by anyone but its author.

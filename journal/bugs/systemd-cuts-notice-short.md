@@ -13,3 +13,5 @@
 **Test.** `system.doctor.Deployment.test_systemd_outwaits_any_notice_that_a_worker_takes`.
 
 **Cost.** A worker that is frozen holds up `systemctl stop` for that long.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -13,3 +13,5 @@
 **Test.** `FilmLedgerTest.AFarmOfThreeCopiesRecordsACountOnThree` and `ThreeCopies.AreThereBeforeAJobIsDone`.
 
 **Cost.** With three copies, previews and ends wait for the third keeper's fetch, which follows a plan. Nothing changes with two.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

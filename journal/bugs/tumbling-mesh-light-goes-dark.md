@@ -13,3 +13,5 @@
 **Test.** `test_it_stays_on_its_surface_as_that_tumbles`, of `system.usd_organisation.MeshLights`.
 
 **Cost.** Four bytes for each triangle of a shot's lights. What lies within the slack of a moving light does not shade it.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `Succession.ANewLeaderKeepsANameForTheProcessThatHadIt`.
 
 **Cost.** A worker that has moved to another address joins a new leader up to 3 s later.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -13,3 +13,5 @@
 **Test.** `coordinator.RoomApart.ASecondFrameMayNotTakeAnArtistPastHalf`.
 
 **Cost.** A second frame of over a quarter of a limit waits until the first has had its time.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `usd_identity.OtherFiles`, and `SceneDigest.CoversAllOfAnInstanceWhateverItsIdDoes`.
 
 **Cost.** Files that differ only in a material's name can no longer be baked together.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

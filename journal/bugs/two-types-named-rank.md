@@ -13,3 +13,5 @@
 **Test.** `tests/worker/trace/bounded_turns_test.cpp` includes both.
 
 **Cost.** None.
+
+**Attempts to break it.** None yet by anyone but its author.

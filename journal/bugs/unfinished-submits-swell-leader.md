@@ -13,3 +13,5 @@
 **Test.** `AwaitedUploadsTest`, and `BlobGcTest.OnlyTheLatestReleasedShotsAreRemembered`.
 
 **Cost.** None that can be measured.
+
+**Attempts to break it.** None yet by anyone but its author.

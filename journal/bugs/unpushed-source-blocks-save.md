@@ -13,3 +13,5 @@
 **Test.** `test_a_source_that_cannot_be_pushed_blocks_no_save_and_is_tried_again` in `test_changed_sources.py`.
 
 **Cost.** Saves of the shot file are rendered only after the push. A final, or a new `shutter`, still reads the source under the lock.
+
+**Attempts to break it.** An independent tester of shots and names tried the fixes of that area together, not this one alone. Six of the nine finds are fixed.

@@ -14,3 +14,5 @@ The leader's count leaves out workers that no leader has ever reached, so they d
 **Test.** `Departures.NewcomersThatNoCoordinatorReachesDeposeNoLeader`.
 
 **Cost.** A field in the heartbeat, and 32 KB in 10 s for each worker that has no leader.
+
+**Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

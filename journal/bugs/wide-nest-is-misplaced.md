@@ -13,3 +13,5 @@
 **Test.** `system.usd_organisation.WideNests`.
 
 **Cost.** A wide prototype's lists are read twice more, and each of its copies is an instance for each cell.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -13,3 +13,5 @@
 **Test.** `operators_slips.WrongEtcd`.
 
 **Cost.** After a worker has come from another farm with its disk, removed scenes keep their room for a day, or until `remove --unused`.
+
+**Attempts to break it.** None yet by anyone but its author.
