@@ -12,6 +12,6 @@
 
 **Test.** `operators_slips.WrongEtcd`.
 
-**Cost.** After a worker has come from another farm with its disk, removed scenes keep their room for a day, or until `remove --unused`.
+**Cost.** After a worker has come from another farm with its disk, removed scenes keep their room for a day, or until `remove --unused`. An older test, `farm_scenes.Removal`, expected such a scene to be collected at once, and now expects that after `remove --unused`.
 
 **Attempts to break it.** None yet by anyone but its author.

@@ -476,6 +476,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   Shot shot = base ? find_base(*base) : defaults;
   std::string schema;  // For editors, which then check and complete the file.
   object("$schema", schema, {});
+  object.find(kPrintedKey);
   if (document.contains("shutter") && document.contains("camera"))
     forget_motion(document["camera"], shot.camera.motion);
   read_settings(document, object, shot);

@@ -136,10 +136,13 @@ class Removal(FarmTest):
         self.ferry("remove", "nothing", expect=2)
 
         self.ferry("remove", old)
-        wait_until(lambda: old not in self.copies(), "the old version to be collected")
+        self.assertEqual([scene["id"] for scene in self.scenes()], [new])
+        # The old version may share blobs with the scenes of the former etcd.
+        self.assert_farm_renders(("harbor", *DRAFT), self.reference("new", *DRAFT))
         self.assertIn(older, self.copies())
-        self.assertTrue(strays - {file.name for file in (self.folder / "old").rglob("*")} <= set(self.copies()))
+        self.assertLessEqual(strays, set(self.copies()))
         self.ferry("remove", "--unused")
+        wait_until(lambda: old not in self.copies(), "the old version to be collected")
         wait_until(lambda: older not in self.copies(), "the strays to be collected")
         self.assert_farm_renders(("harbor", *DRAFT), self.reference("new", *DRAFT))
 
