@@ -25,7 +25,12 @@ std::vector<Bytes> seeds() {
       copy_of(
           R"({"aovs": ["cryptomatte", "light_groups"], "materials": [{"name": "metal", "ior": 2}],
           "camera": {"position": {"keys": {"2": [0, 9, 3], "4": [1, 9, 3]}}}})")};
-  for (Shot shot : ProbeScene().shots) {
+  const ProbeScene probe;
+  for (Shot shot : probe.shots) {
+    // The specimen's index does not name the material of its prototype.
+    std::erase_if(shot.materials, [&](const MaterialOverride& material) {
+      return material.name == probe.materials.front().name;
+    });
     all.push_back(copy_of(shot_to_json(shot)));
     shot.groups.clear();  // A lone light is not in them all.
     for (const Light& light : std::exchange(shot.lights, {})) {
