@@ -97,7 +97,10 @@ size_t stop_processes(const FarmRecord& farm, const fs::path& dir) {
       const fs::path home = process.log().parent_path().parent_path();
       std::error_code unreadable;
       const bool has_a_home = !home.empty() && fs::exists(FarmRecord::path_in(home), unreadable);
-      return has_a_home ? home != dir : is_a_copy;
+      if (!has_a_home) return is_a_copy;
+      if (farm.dir != dir) return home != dir;
+      // The log may be reached through another mount of this folder.
+      return read_file(FarmRecord::path_in(home)) != read_file(FarmRecord::path_in(dir));
     });
     return running;
   };
