@@ -136,7 +136,7 @@ class Removal(FarmTest):
         self.ferry("remove", "nothing", expect=2)
 
         self.ferry("remove", old)
-        self.assertEqual([scene["id"] for scene in self.scenes()], [new])
+        wait_until(lambda: [scene["id"] for scene in self.scenes()] == [new], "the old version to leave")
         # The old version may share blobs with the scenes of the former etcd.
         self.assert_farm_renders(("harbor", *DRAFT), self.reference("new", *DRAFT))
         self.assertIn(older, self.copies())
