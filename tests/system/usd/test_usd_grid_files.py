@@ -11,8 +11,8 @@ import numpy
 import pyopenvdb
 
 from harness import FERRY
-from usd_stages import UsdTest, at, bound
-from usd_volumes import box, smoke, volume
+from usd_stages import CAMERA, UsdTest, at, bound, prim, shader
+from usd_volumes import box, grid, scaled, smoke, volume, volume_material
 
 # OpenVDB 13.0.0 wrote this. It has the voxels of `lump` twice: as the floats "density", and as the HalfGrid "halves".
 VERSION_13 = zlib.decompress(
@@ -61,6 +61,27 @@ class GridFiles(UsdTest):
         self.file.write_bytes(VERSION_13)
         self.assert_is_the_lump("density")
         self.assert_is_the_lump("halves")
+
+    def test_a_file_with_no_grids_is_empty(self):
+        pyopenvdb.write(str(self.file), grids=[grid(numpy.zeros((1, 1, 1)))])
+        self.expected = self.render(self.root, spp=64).rgb
+        pyopenvdb.write(str(self.file), grids=[])
+        self.assert_is_the_lump("density")
+
+    def test_so_it_is_beside_fields_and_velocities_of_other_files(self):
+        pyopenvdb.write(str(self.folder / "none.vdb"), grids=[])
+        camera = CAMERA.replace("{", "{\ndouble shutter:close = 0.5")
+        both = shader("sum", "ND_add_vector3", "float3 in1 <- a.out", "float3 in2 <- b.out")
+        nodes = [shader("edf", "ND_uniform_edf", "color3f color <- sum.out"), both, *scaled("a", "aura", 1), *scaled("b", "density", 1)]
+
+        def glow(*names):
+            empty = [f'rel field:{name} = <{name}>\n{prim("OpenVDBAsset", name, "asset filePath = @./none.vdb@")}' for name in names]
+            cloud = volume(self.folder, "lump", [lump()], bound("/fire"), at(3, 1), *empty)
+            return self.emission(self.layer("fire.usda", camera, cloud, volume_material("fire", "token edf <- edf.out", nodes=nodes))).sum()
+
+        self.assertGreater(alone := glow(), 0)
+        for speeds in ["vel"], ["vel_x", "vel_y", "vel_z"]:
+            numpy.testing.assert_allclose(glow("aura", *speeds), alone, rtol=0.1)
 
     def test_a_later_format_is_refused_by_its_version(self):
         self.file.write_bytes(VERSION_13[:8] + struct.pack("<I", 226) + VERSION_13[12:])

@@ -66,7 +66,7 @@ const auto& find_grid(const auto& grids, auto name_of, const std::string& wanted
     if (wanted == numbered) return grid;
     others.append(" ").append(earlier == 0 ? name : numbered);
   }
-  throw Refusal("has no grid \"" + wanted + "\"; it has:" + (others.empty() ? " none" : others));
+  throw Refusal("has no grid \"" + wanted + "\"; it has:" + others);
 }
 
 // Of the grids that share a tree, the library renews the count of voxels only for the first.
@@ -78,6 +78,7 @@ inline void copy_voxel_count(const openvdb::GridBase& first, openvdb::GridBase& 
 }
 
 // Where it can, it leaves the voxels on disk until they are used. `offset` is for a packaged file.
+// It is null if the file has no grids at all, as before a simulation starts.
 inline openvdb::GridBase::Ptr read_grid(const std::string& path, std::streamoff offset,
                                         const std::string& name) {
   using Descriptor = openvdb::io::GridDescriptor;
@@ -85,6 +86,7 @@ inline openvdb::GridBase::Ptr read_grid(const std::string& path, std::streamoff 
   bytes.exceptions(std::ios::failbit | std::ios::badbit);
   const auto size = static_cast<std::streamoff>(std::filesystem::file_size(path));
   if (Outline outline(bytes.seekg(offset)); offset == 0 && outline.lists_whole_grids(size)) {
+    if (outline.grids().empty()) return nullptr;
     const Descriptor& found = find_grid(outline.grids(), &Descriptor::gridName, name);
     openvdb::io::File file(path);
     file.setCopyMaxBytes(0);
@@ -97,6 +99,7 @@ inline openvdb::GridBase::Ptr read_grid(const std::string& path, std::streamoff 
     return grid;
   }
   const openvdb::GridPtrVecPtr grids = openvdb::io::Stream(bytes.seekg(offset), false).getGrids();
+  if (grids->empty()) return nullptr;
   auto grid = find_grid(*grids, &openvdb::GridBase::getName, name);
   const auto first =
       std::ranges::find(*grids, grid->constBaseTreePtr(), &openvdb::GridBase::constBaseTreePtr);

@@ -194,20 +194,31 @@ void run(std::span<char*> arguments, std::string& culprit) {
   setrlimit(RLIMIT_DATA, &limit);
   openvdb::initialize();
   if (!HalfGrid::isRegistered()) HalfGrid::registerGrid();
+  const size_t field_count = std::stoul(arguments[2]);
   std::vector<std::unique_ptr<Field>> fields;
   std::vector<std::unique_ptr<Field>> speeds;
   openvdb::Mat3d turn = openvdb::Mat3d::identity();
+  openvdb::math::Transform::Ptr lattice;  // That of the first grid that there is.
   std::string files;
   for (auto grid = arguments.subspan(3); !grid.empty(); grid = grid.subspan(5)) {
     culprit = grid[0];
-    auto& list = fields.size() < std::stoul(arguments[2]) ? fields : speeds;
+    auto& list = fields.size() < field_count ? fields : speeds;
     const openvdb::GridBase::Ptr read = read_grid(grid[0], std::stoll(grid[1]), grid[2]);
-    apply_prim(grid[3], grid[4], *read);
-    list.push_back(Field::of(read));
+    if (read) apply_prim(grid[3], grid[4], *read);
+    if (read && !lattice) lattice = read->transformPtr();
+    list.push_back(read ? Field::of(read) : nullptr);
     if (speeds.size() == 1) turn = matrix_of(grid[4]).getMat3();
     if (!files.ends_with(culprit)) files.append(files.empty() ? "" : " or ").append(culprit);
   }
   culprit = files;
+  for (auto* list : {&fields, &speeds}) {
+    for (std::unique_ptr<Field>& field : *list) {
+      if (field) continue;
+      const auto empty = openvdb::FloatGrid::create();
+      if (lattice) empty->setTransform(lattice);
+      if (list == &fields || speeds.size() > 1) field = Field::of(empty);
+    }
+  }
   std::unique_ptr<Field> velocity = speeds.size() == 1 ? std::move(speeds[0]) : nullptr;
   if (speeds.size() > 1) velocity = std::make_unique<JoinedField>(std::move(speeds));
   Cutter(std::move(fields), std::move(velocity), turn, std::stod(arguments[1])).run();
