@@ -13,8 +13,6 @@ namespace ferry {
 // Throws BadInput, which lists the shots that there are.
 Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name);
 
-inline constexpr double kBeforeAnyKey = std::numeric_limits<int>::min();
-
 struct LaidShot {
   Shot shot;  // It has passed `check_shot`, and has nothing that serves only to lay a file over it.
   std::vector<LightInFile> origins;  // One for each light, if they were wanted.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <limits>
 #include <map>
 #include <span>
 #include <string>
@@ -12,6 +13,9 @@ namespace ferry {
 
 inline constexpr size_t kMaxShotBytes = size_t{512} << 20;
 inline constexpr size_t kMaxShotText = 4096;  // Bytes in a name or a path.
+
+// The frame of a still that has no time. It is taken at the first key that its text has.
+inline constexpr double kBeforeAnyKey = std::numeric_limits<int>::min();
 
 // Gives the scene's shot of that name, or throws BadInput.
 using ShotFinder = std::function<Shot(const std::string& name)>;

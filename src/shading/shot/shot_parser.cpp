@@ -256,6 +256,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   std::vector<Light> lights;
   std::map<size_t, std::string> moving;  // Their courses must wait until the shutter is known.
   std::set<std::string> keyed_groups;
+  std::set<int> key_frames;
   const auto note_groups = [&](const Json& part) {
     if (frame && has_keys(part)) collect_groups(part, keyed_groups);
   };
@@ -265,6 +266,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     if (!frame || !has_keys(item)) return read_light(item, list[index], lights.emplace_back());
     read_light(at_frame(item, *frame, list[index]), list[index], lights.emplace_back());
     note_groups(item);
+    key_frames.merge(frames_of_keys(item));
     if (has_keys(pose_in(item))) moving[index] = item.dump();
   };
   Json keyed = parse_strict_json(json, source, {"lights", take_light});
@@ -317,6 +319,14 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
                                  : !moves(shot) && std::none_of(named_lights.begin(),
                                                                 named_lights.end(), states_motion));
   const bool is_blurred_by_hand = !is_sharp && !shutter && !(shot.source_shutter > 0);
+  if (frame == kBeforeAnyKey) {
+    at_frame(named_lights, *frame, list);  // It says where any bad key is.
+    key_frames.merge(frames_of_keys(named_lights));
+    key_frames.merge(frames_of_keys(keyed));
+    for (const auto& change : extras.light_changes)
+      key_frames.merge(frames_of_keys(Json::parse(change.second)));
+    if (!key_frames.empty()) frame = *key_frames.begin();
+  }
   const Timing timing =
       timing_of(shot, frame, shutter.value_or(0),
                 !is_blurred_by_hand && extras.has_vectors.value_or(shot.aovs.motion));

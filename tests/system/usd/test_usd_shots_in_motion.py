@@ -76,6 +76,15 @@ class WithinTheShutter(SetTest):
         image = self.third(self.set_with(), shutter=0.5, bounces=0, camera=camera, lights=[lamp])
         self.assertIn(width_of(image["R"]), range(1, 10))
 
+    def test_a_still_with_no_time_is_the_frame_of_its_first_keys(self):
+        camera = {"position": keys(truck(10)), "look_at": keys(truck(0))}
+        lamp = {"type": "sphere", "radius": 0.1, "radiance": 50, "center": keys(truck(6))}
+        stage = self.set_with()
+        for shot in {"camera": camera}, {"lights": [lamp]}, {"lights": {"lamp": lamp}}:
+            first = self.frames(stage, [1], **shot)[0]
+            self.ferry("render", stage, "--shot", "shot.json", "--threads", 2, "-o", "still.exr")
+            self.assertTrue((read_exr(self.folder / "still.exr").rgb == first.rgb).all(), shot)
+
     def test_random_moves_give_the_same_picture_as_a_shots_keys_and_as_the_stages(self):
         dice = random.Random(1)
 
