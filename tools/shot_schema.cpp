@@ -69,13 +69,16 @@ void describe_shorthands(const Record& record, ObjectSchema& field) {
   if constexpr (Is<Record, AreaLight>)
     std::visit([&](const auto& shape) { describe_shorthands(shape, field); }, record.shape);
   if constexpr (Is<Record, SpotLight> || Is<Record, DistantLight> || Is<Record, DiskShape> ||
-                Is<Record, RectangleShape>) {
+                Is<Record, RectangleShape> || Is<Record, MeshShape>) {
     field("look_at", Vec3d{}, {});
   }
   if constexpr (Is<Record, DistantLight>) field("position", Vec3d{}, {});
   if constexpr (Is<Record, RectangleShape>) field("up", Vec3d{}, {});
-  if constexpr (Is<Record, MeshShape>)
+  if constexpr (Is<Record, MeshShape>) {
     field("center", Vec3d{}, {-kFarthestMeshCenter, kFarthestMeshCenter});
+    field("normal", Vec3d{}, {});
+    field("radius", 1.0, kMeshRadius);
+  }
   if constexpr (Is<Record, EnvironmentLight>) field("rotation", 0.0, {-360, 360});
 }
 

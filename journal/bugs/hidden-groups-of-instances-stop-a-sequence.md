@@ -8,7 +8,7 @@
 
 **Cause.** [The roster](roster-lacks-some-names.md) did not divide a point instancer by its primvars of visibility.
 
-**Fix.** It does, [unless those are animated](later-groups-of-instances-stop-a-sequence.md).
+**Fix.** It does, [at every frame](later-groups-of-instances-stop-a-sequence.md).
 
 **Test.** `system.usd_off_frames.Names.test_a_shot_may_name_some_instances_of_a_hidden_instancer`.
 

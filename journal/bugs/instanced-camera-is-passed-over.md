@@ -1,6 +1,6 @@
 # A first camera that is in an instance is passed over
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** its test.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its test.
 
 **How it showed.** A later camera is used in its place. If it is the only one, a frame that hides its instance cuts to the default view. So does a frame that hides the payload of an only camera that is itself always hidden.
 
@@ -8,6 +8,11 @@
 
 **Cause.** Such cameras [count only as a last resort](hidden-camera-is-passed-over.md), and the roster enters neither instances nor what is always hidden.
 
-**Fix.** None yet. To rank them with the rest would give the shot to any instanced asset that carries a camera, in stages that render rightly today. Until then, give `--camera`.
+**Fix.** A camera ranks alike whether or not its asset is instanced (`shot/instanced_cameras.py`). Each prototype is searched once, for the walk, the roster and the search for the shutter. The roster also notes cameras that are always hidden.
+A camera under a point instancer, which counted if it was outside payloads, no longer does: it has no place of its own.
 
-**Test.** `test_the_first_may_be_in_an_instance` and `test_one_of_last_resort_lasts_while_its_rig_is_hidden` of `system.usd_lasting_defaults.DefaultCamera`, marked as expected to fail.
+**Test.** `system.usd_lasting_defaults.DefaultCamera`.
+
+**Cost.** An instanced asset that carries a camera, and comes before the shot's own, now takes the shot, as a referenced one always did. Such a stage needs `--camera`, or render settings that name one. Until a camera is found, each instance takes about 6 µs more.
+
+**Attempts to break it.** None yet by anyone but its author.

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "shading/lights/aim.h"
+#include "shading/shot/mesh_pose.h"
 #include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_size.h"
@@ -298,18 +299,31 @@ void read_turn(ObjectReader& object, const Place& place, EnvironmentLight& envir
     environment.to_world = Transform::rotate(degrees, {0, 1, 0}).linear * environment.to_world;
 }
 
-// A source's disk or sphere is a mesh at the frames that stretch it, and one change must move both.
-void read_center_of_mesh(ObjectReader& object, const Place& place, Light& light) {
-  const std::optional<Vec3d> center = read_point(object, place, "center", kFarthestMeshCenter);
-  if (!center) return;
-  const Vec3d shift = *center - place_of(light);
-  for (Vec3d& position : std::get<MeshShape>(std::get<AreaLight>(light.source).shape).positions)
-    position += shift;
+// The keys of a disk. See mesh_pose.h.
+void read_pose_of_mesh(ObjectReader& object, const Place& place, Light& light) {
+  if (const std::optional<Vec3d> center =
+          read_point(object, place, "center", kFarthestMeshCenter)) {
+    const Vec3d shift = *center - place_of(light);
+    for (Vec3d& position : std::get<MeshShape>(std::get<AreaLight>(light.source).shape).positions)
+      position += shift;
+  }
+  std::optional<Vec3d> normal = read_point(object, place, "normal");
+  if (normal && !std::isnormal(length_squared(*normal)))
+    (place / "normal").fail("must not be zero");
+  if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
+    normal = direction_to(*look_at, place_of(light), place);
+  if (normal) face_mesh_toward(*normal, light);
+  std::optional<double> radius;
+  object("radius", radius, {});
+  if (!radius) return;
+  if (*radius < kMeshRadius.least || *radius > kMeshRadius.most)
+    (place / "radius").fail("must be from {:g} to {:g}", kMeshRadius.least, kMeshRadius.most);
+  give_mesh_a_radius(*radius, light);
 }
 
 void read_keys(ObjectReader& object, const Place& place, Light& light) {
   shot_fields::describe(light, object);
-  if (mesh_of(light) != nullptr) read_center_of_mesh(object, place, light);
+  if (mesh_of(light) != nullptr) read_pose_of_mesh(object, place, light);
   std::visit([&](auto& source) { read_turn(object, place, source); }, light.source);
 }
 

@@ -8,8 +8,9 @@
 // is. Each function throws BadInput.
 namespace ferry {
 
-// It leaves room for the positions around it, which must be in range too.
+// These leave room for a mesh's positions, which must be in range too.
 inline constexpr double kFarthestMeshCenter = shot_fields::Rule::kLargest / 2;
+inline constexpr shot_fields::Rule kMeshRadius{1e-12, 1e10};
 
 std::optional<std::string> read_base(const nlohmann::json& document,
                                      const shot_fields::Place& place);

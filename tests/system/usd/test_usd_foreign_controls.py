@@ -25,6 +25,11 @@ class ForeignControls(UsdTest):
         idle = "float inputs:ri:light:intensityNearDist = 0\nvector3f inputs:ri:light:colorMapGamma = (1, 1, 1)"
         self.assertEqual(len(self.shot(self.stage(square("card"), prim("RectLight", "lamp", idle)))["lights"]), 1)
 
+    def test_labels_and_a_default_source_of_motion_are_not_refused(self):
+        texts = {"dcc_name": "pCube1", "toon_id": "hero", "motion_vector_source": "velocityPV"}
+        controls = [f'string primvars:arnold:{name} = "{text}"' for name, text in texts.items()]
+        self.shot(self.stage(square("card", 0, 0, *controls, "bool omni:rtx:enableShadowTerminatorFix = 1")))
+
     def test_a_lens_of_arnolds_or_karmas_is_refused(self):
         def stage(text):
             return self.layer("stage.usda", CAMERA.replace("{", "{\n" + text), square("card"))

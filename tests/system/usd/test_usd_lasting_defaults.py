@@ -5,12 +5,14 @@ from usd_front import FrontTest, card, placed, shutter_of
 from usd_stages import bound, glowing, material, prim, shader
 
 MOVES = placed(translate={1: (0, 0, 0), 2: (1, 0, 0)})
+GUIDE = 'uniform token purpose = "guide"'
 STANDARD = "ND_standard_surface_surfaceshader"
 
 
 class DefaultCamera(FrontTest):
     LATER = prim("Camera", "later", placed(translate=(0, 0, 1)))
     INSTANCE = "instanceable = true\nreferences"
+    LOADED_INSTANCE = "instanceable = true\npayload"
 
     def rig(self, *body, name="rig", camera="", arc="payload"):
         self.layer("rig.usda", prim("Xform", "rig", card("body"), prim("Camera", "main", camera, placed(translate=(0, 0, 7)))))
@@ -39,16 +41,32 @@ class DefaultCamera(FrontTest):
 
     def test_the_first_may_be_in_an_instance(self):
         self.assertEqual(self.distances(self.rig(arc="references"), self.LATER), [7, 7])
-        found = self.distances(self.rig(arc=self.INSTANCE), self.LATER)
-        with self.known_bug("instanced-camera-is-passed-over"):
-            self.assertEqual(found, [7, 7])
+        self.assertEqual(self.distances(self.rig(arc=self.INSTANCE), self.LATER), [7, 7])
 
     def test_one_of_last_resort_lasts_while_its_rig_is_hidden(self):
-        for how in {"arc": self.INSTANCE}, {"camera": HIDDEN}:
-            hidden, shown = self.distances(self.rig(GONE, **how))
-            self.assertEqual(shown, 7)
-            with self.known_bug("instanced-camera-is-passed-over"):
-                self.assertEqual(hidden, 7)
+        for how in {"arc": self.INSTANCE}, {"camera": HIDDEN}, {"camera": HIDDEN, "arc": self.LOADED_INSTANCE}:
+            self.assertEqual(self.distances(self.rig(GONE, **how)), [7, 7])
+
+    def test_an_instance_in_a_payload_ranks_as_a_plain_payload_does(self):
+        for body, camera, expected in ("", "", 7), (GONE, "", 7), ("", GONE, 7), (GONE, HIDDEN, 1), (GUIDE, "", 1):
+            with self.subTest(body=body, camera=camera):
+                self.assertEqual(self.distances(self.rig(body, camera=camera, arc=self.LOADED_INSTANCE), self.LATER), [expected] * 2)
+
+    def test_it_is_that_of_the_first_nested_instance_that_may_show(self):
+        cars = (self.rig(how, placed(translate=(0, 0, z)), name=f"car_{z}", arc=self.INSTANCE) for z, how in ((1, HIDDEN), (2, GUIDE), (3, GONE), (4, "")))
+        self.layer("lot.usda", prim("Xform", "lot", *cars))
+        for body in "", GONE:
+            self.assertEqual(self.distances(prim("Xform", "lot", body, metadata=f"{self.LOADED_INSTANCE} = @./lot.usda@</lot>")), [10, 10])
+
+    def test_it_is_that_of_the_first_instance_in_a_stage_that_is_shared_out(self):
+        before = [prim("Xform", f"x{number}") for number in range(300)]
+        cars = (self.rig(placed(translate=(0, 0, z)), name=f"car_{z}", arc=self.LOADED_INSTANCE) for z in range(600, 0, -1))
+        self.assertEqual(self.distances(*before, *cars, self.LATER), [607, 607])
+
+    def test_one_in_the_prototype_of_a_point_instancer_does_not_count(self):
+        for arc in "references", self.INSTANCE, "payload":
+            fleet = prim("PointInstancer", "fleet", ONE_COPY, "rel prototypes = <rig>", self.rig(arc=arc))
+            self.assertEqual(self.distances(fleet, self.LATER), [1, 1])
 
 
 class DefaultLights(FrontTest):

@@ -110,8 +110,21 @@ class Names(FrontTest):
     def test_a_shot_may_name_instances_that_differ_only_later(self):
         shadows = {1: [1, 1], 2: [1, 0]}
         self.hold_out_a_tree(shadows, frame=2)
-        with self.known_bug("later-groups-of-instances-stop-a-sequence", saying="matches no object"):
-            self.hold_out_a_tree(shadows, frame=1)
+        self.hold_out_a_tree(shadows, frame=1)
+        with self.assertRaisesRegex(AssertionError, "matches no object"):
+            self.hold_out_a_tree({1: [1, 1], 2: [0, 0]}, frame=1)
+
+    def test_such_instances_may_be_in_an_instance_and_differ_in_several_ways(self):
+        copies = f"int[] protoIndices = {[0] * 4}\npoint3f[] positions = {[(x, 0, 0) for x in range(4)]}\nrel prototypes = <oak>"
+        shadows = attribute("bool[] primvars:arnold:visibility:shadow", {1: [1, 1, 1, 1], 2: [1, 1, 0, 0]})
+        rays = 'string[] primvars:karma:object:rendervisibility = ["*", "-primary"]'
+        which = attribute("int[] primvars:karma:object:rendervisibility:indices", {1: [0, 0, 0, 0], 2: [0, 0, 0, 1]})
+        self.layer("park.usda", prim("Xform", "park", prim("PointInstancer", "forest", copies, shadows, rays, which, card("oak"))))
+        for instanced in "true", "false":
+            stage = self.front(prim("Xform", "park", metadata=f"references = @./park.usda@</park>\ninstanceable = {instanced}"))
+            objects = [{"name": f"/park/forest[{first}]", "holdout": True} for first in (0, 2, 3)]
+            for frame in 1, 2:
+                self.picture(stage, "--time", frame, objects=objects, **SMALL)
 
     def test_a_variant_may_be_chosen_in_a_payload_that_the_frame_hides(self):
         self.layer("car.usda", prim("Xform", "car", 'variantSet "lod" = {\n"high" {\n}\n}', metadata='variantSets = "lod"'))
@@ -128,12 +141,40 @@ class Names(FrontTest):
             self.assertGreater(pictures[1], 0)
             numpy.testing.assert_allclose(*pictures, rtol=0.03)
 
+    def assert_change_is_like(self, kind, change, *body, **pose):
+        """At a frame that stretches the light, which is then a mesh."""
+        pictures = []
+        for own, lights, more in (({}, {"/lamp": change}, ()), (pose, {}, body)):
+            lamp = prim(kind, "lamp", *more, placed(translate=(0, 0, 2), **own, scale={1: (1, 1, 1), 2: (2, 1, 1)}))
+            stage = self.front(card("wall", half=2), lamp)
+            pictures.append(self.picture(stage, "--time", 2, lights=lights or {"/lamp": {}}, resolution=[4, 4], spp=1024).rgb)
+        self.assertGreater(pictures[1].max(), 0)
+        numpy.testing.assert_allclose(*pictures, atol=0.04 * pictures[1].max())
+
     def test_a_disk_can_be_aimed_at_a_frame_that_stretches_it(self):
-        stage = self.front(card("wall"), prim("DiskLight", "disk", placed(scale={1: (1, 1, 1), 2: (2, 1, 1)})))
-        aimed = {"/disk": {"look_at": [0, 0, 1]}}
-        self.picture(stage, lights=aimed, **SMALL)
-        with self.known_bug("stretched-light-changes-its-type", saying='unknown key "look_at"'):
-            self.picture(stage, "--time", 2, lights=aimed, **SMALL)
+        for change in {"look_at": [-2, 0, 0]}, {"normal": [-1, 0, -1]}:
+            self.assert_change_is_like("DiskLight", change, rotateXYZ=(0, 45, 0))
+        stage = self.front(card("wall"), prim("DiskLight", "disk", placed(translate=(0, 0, 1), scale=(2, 1, 1))))
+        self.assertEqual(self.picture(stage, lights={"/disk": {"look_at": [0, 0, 9]}}, **SMALL).rgb.max(), 0)
+
+    def test_a_disk_or_a_sphere_can_be_sized_at_a_frame_that_stretches_it(self):
+        self.assert_change_is_like("DiskLight", {"radius": 0.25 * 2**0.5}, "float inputs:radius = 0.25")
+        self.assert_change_is_like("SphereLight", {"radius": 0.25 * 1.307}, "float inputs:radius = 0.25")
+
+    def test_a_cone_that_a_stretched_disk_is_given_points_where_it_faces(self):
+        cone = "float inputs:shaping:cone:angle = 40"
+        self.assert_change_is_like("DiskLight", {"cone_angle": 40}, cone)
+        self.assert_change_is_like("DiskLight", {"cone_angle": 40, "look_at": [-2, 0, 0]}, cone, rotateXYZ=(0, 45, 0))
+
+    def test_a_spot_takes_its_own_keys_at_a_frame_that_stretches_it(self):
+        spot = prim("SphereLight", "spot", "float inputs:shaping:cone:angle = 40", placed(translate=(0, 0, 2), scale={1: (1, 1, 1), 2: (2, 1, 1)}))
+        stage, change = self.front(card("wall"), spot), {"/spot": {"position": [0, 0, 3], "intensity": 2}}
+        plain, toward, away = (self.picture(stage, "--time", 2, lights={"/spot": aim}).rgb for aim in ({}, {"look_at": [0, 0, 0]}, {"look_at": [9, 0, 9]}))
+        self.assertGreater(plain.max(), 0)
+        numpy.testing.assert_allclose([toward.mean(), away.mean()], [plain.mean(), 0], rtol=0.1)
+        self.picture(stage, lights=change, **SMALL)
+        with self.known_bug("stretched-spot-changes-its-type", saying="unknown key"):
+            self.picture(stage, "--time", 2, lights=change, **SMALL)
 
 
 class Namesakes(FrontTest):

@@ -131,7 +131,7 @@ class SceneWriter:
         """Writes the materials and prototypes that a prim needs, and returns what it adds to its space."""
         with blaming(prim.GetPath()):
             items = []
-            if self._traversal.is_drawn(scope):
+            if self._traversal.draws(prim, scope):
                 items += self._checked_items(prim, self._posed(prim, scope))
             if prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer):
                 items += [Copies(prim, *piece) for piece in self._native_prototype(prim, scope).pieces(scope)]

@@ -28,7 +28,7 @@ def translate(request, stream):
     with blaming("its render settings"):
         settings = RenderSettings(context)
     context.renders_in_acescg = settings.shot_keys.get("color_space") == "acescg"
-    framing = Framing(context, request.camera)
+    framing = Framing(context, request.camera, settings.purposes)
     context.shutter = EarlyShutter(context, settings)
     context.before_naming = Namesakes(context, settings)
 

@@ -36,6 +36,8 @@ class World:
         lights = len(self.writer.world.lights)
         self.writer.add_to_world(prim, scope)
         self.context.stage.report_complaints(prim.GetPath())
+        if prim.IsInstance() and self.framing.offer_within(prim):
+            is_of_the_frame = True
         self.roster.add_shown(prim, scope)
         return is_of_the_frame or len(self.writer.world.lights) > lights
 

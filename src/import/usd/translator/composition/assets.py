@@ -5,7 +5,7 @@ import math
 import os
 import re
 
-from pxr import Ar, Sdf
+from pxr import Ar, Sdf, Usd
 
 UDIM_MARK = re.compile(r"<UDIM>|<udim>|%\(UDIM\)d|<UVTILE>|<uvtile>")
 FRAME_MARK = re.compile(r"\{(0\d)?frame}")  # MaterialX's, with its padding.
@@ -35,6 +35,7 @@ def locate_image(context, attribute):
         asset = _at_frame(context, written)
     if isinstance(asset, str):
         asset = Sdf.AssetPath(asset, _resolve(layer, asset))
+    asset = with_slashes(asset, attribute, context.time)
     if Ar.IsPackageRelativePath(asset.path):
         package, _ = Ar.SplitPackageRelativePathOuter(asset.path)
         if found := _resolve(layer, package):
@@ -43,7 +44,7 @@ def locate_image(context, attribute):
     label = os.path.basename(Ar.SplitPackageRelativePathInner(asset.path)[1] or asset.path) if layer.anonymous else asset.path
     if layer != stage.usd.GetRootLayer():  # Assets often have files of the same name.
         label = f"{layer.defaultPrim} {label}".strip()
-    searched = _at_frame(context, attribute.GetCustomDataByKey(NAME_TO_SEARCH) or "") if layer.anonymous else None
+    searched = _at_frame(context, attribute.GetCustomDataByKey(NAME_TO_SEARCH) or "").replace("\\", "/") if layer.anonymous else None
     if UDIM_MARK.search(asset.path):
         if paths := _find_tiles(layer, asset.path) or (searched and _find_tiles(layer, searched)):
             name = stage.names.of(tuple(paths.values()), label)
@@ -53,6 +54,14 @@ def locate_image(context, attribute):
         return {"name": stage.names.of(path, label), **locate(path)}
     context.unsupported(attribute.GetPrim(), "missing-files", f"{asset.path} is missing, so a default takes its place")
     return None
+
+
+def with_slashes(asset: Sdf.AssetPath, attribute: Usd.Attribute, time: Usd.TimeCode) -> Sdf.AssetPath:
+    """In the place of backslashes, which tools on Windows write, unless those lead to a file."""
+    if asset.resolvedPath or "\\" not in asset.path:
+        return asset
+    path = asset.path.replace("\\", "/")
+    return Sdf.AssetPath(path, _resolve(_layer_with_value(attribute, time), path))
 
 
 def may_hold_floats(file):

@@ -8,6 +8,7 @@ from typing import Protocol
 from pxr import Sdf, Usd, UsdGeom, UsdShade
 
 from composition.distinct import distinct_prims
+from composition.path_patterns import require_no_crash
 from composition.stage import Stage
 from stream import StageError
 
@@ -17,6 +18,9 @@ class PayloadWatcher(Protocol):
         """Whether it is to be loaded and walked."""
 
     def leaves(self, path: Sdf.Path) -> None: ...
+
+    def passes(self, never_shown: Usd.Prim) -> None:
+        """It has no payload, or has one that has just been loaded."""
 
 
 def prims_under(stage: Stage, roots: Iterable[str], watcher: PayloadWatcher) -> Iterator[Usd.Prim]:
@@ -32,28 +36,34 @@ def prims_under(stage: Stage, roots: Iterable[str], watcher: PayloadWatcher) -> 
                 stage.finish(path)
                 continue
             prim = stage.usd.GetPrimAtPath(path) or stage.peek_at(path)
-            if may_show(prim) and not prim.IsLoaded() and not prim.IsInstanceable():
+            if opens := may_show(prim) and not prim.IsLoaded() and not prim.IsInstanceable():
                 if not watcher.enters(prim):
                     continue
                 prim = stage.peek_at(path)
-            if not may_show(prim) or prim.IsInstanceProxy():
+            if not prim or prim.IsInstanceProxy():
+                continue
+            if not may_show(prim):
+                if opens or not prim.HasPayload():
+                    watcher.passes(prim)
                 continue
             if prim.HasPayload():
                 pending.append((path, False))
             if not loads_as_instance(prim) and not prim.IsA(UsdGeom.PointInstancer):
                 pending += [(child.GetPath(), True) for child in prim.GetFilteredChildren(Usd.PrimHasDefiningSpecifier)]
             bound = [prim] if path.GetParentPath() == served else _with_those_above(prim)
-            served = path.GetParentPath()
             _peek_at_materials(stage, bound + list(filter(UsdGeom.Subset, prim.GetChildren())))
+            served = path.GetParentPath()
             yield stage.usd.GetPrimAtPath(path)
 
 
 def _peek_at_materials(stage: Stage, prims: list[Usd.Prim]) -> None:
     bindings = (one for prim in prims for one in prim.GetAuthoredRelationships() if one.GetName().startswith("material:binding"))
-    for target in [target.GetPrimPath() for binding in bindings for target in binding.GetTargets()]:
-        if not (found := stage.usd.GetPrimAtPath(target)) or not found.IsLoaded():
+    for target in [target for binding in bindings for target in binding.GetTargets()]:
+        if not (found := stage.usd.GetPrimAtPath(target.GetPrimPath())) or not found.IsLoaded():
             with contextlib.suppress(StageError):
                 stage.peek_at(target)
+        if target.IsPropertyPath():
+            require_no_crash(stage.usd, target)
 
 
 def _with_those_above(prim: Usd.Prim) -> list[Usd.Prim]:

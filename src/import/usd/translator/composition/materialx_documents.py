@@ -78,7 +78,7 @@ def child_named(scope: Element, name: str, user: Element) -> Element | None:
 
 def beside(file: str, name: str) -> str:
     package, inner = Ar.SplitPackageRelativePathInner(file)
-    joined = os.path.normpath(os.path.join(os.path.dirname(inner or file), name))
+    joined = os.path.normpath(os.path.join(os.path.dirname(inner or file), name.replace("\\", "/")))
     return str(Ar.JoinPackageRelativePath(package, joined) if inner else joined)
 
 

@@ -7,11 +7,12 @@ from typing import NamedTuple
 
 from pxr import Sdf, Usd
 
-from stream import digest
+from stream import StageError, digest
 
 ANY_LEVELS = "//"
 UNDERSTOOD = re.compile(r"/(?:[\w*?/]|\[[\w-]+\]|\{[^{}]*\})*")
 STEP = re.compile(r"(//)|([^/{]+|(?=\{))(?:\{([^{}]*)\})?")
+CRASHING = re.compile(r"//\{[^{}]*\}(/(?!/|$)[^/.{]*(\{[^{}]*\})?)+")  # What follows a pattern's plain path.
 
 # All that each of USD's predicates asks of a prim. Below an instance, that is the same in every copy.
 QUESTIONS: dict[str, Callable[[Usd.Prim], object]] = {
@@ -46,6 +47,18 @@ def patterns_of(expression: Sdf.PathExpression) -> list[Pattern] | None:
         return None
     patterns = [[Step(levels or names or "*", _predicates_in(test)) for levels, names, test in STEP.findall(text)] for text in texts]
     return patterns if all(name in QUESTIONS for pattern in patterns for step in pattern for name in step.predicates) else None
+
+
+def require_no_crash(stage: Usd.Stage, target: Sdf.Path) -> None:
+    """USD's library reads out of bounds as it matches some patterns. `target` may be the path of a collection."""
+    if not (Usd.CollectionAPI.IsCollectionAPIPath(target) and (collection := Usd.CollectionAPI.GetCollection(stage, target))):
+        return
+    patterns: list[tuple[str, str]] = []
+    expression = collection.ResolveCompleteMembershipExpression()
+    expression.Walk(lambda *_: None, lambda _: None, lambda pattern: patterns.append((str(pattern.GetPrefix()), pattern.GetText())))
+    for prefix, text in patterns:
+        if CRASHING.fullmatch(text.removeprefix(prefix.rstrip("/"))) and not collection.ComputeMembershipQuery().UsesPathExpansionRuleMap():
+            raise StageError(f"{target}: USD's library crashes on the pattern {text}; give its predicate a name, as in {text.replace('//{', '//*{')}")
 
 
 def progress(pattern: Pattern, root: Usd.Prim) -> Hashable:

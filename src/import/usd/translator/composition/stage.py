@@ -5,6 +5,7 @@ import re
 
 from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
+from composition.arcs import ArcMender
 from composition.changes import newly_read, require_unchanged
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
@@ -74,6 +75,7 @@ class Stage:
         self.memory = MemoryLimit(request.memory)
         self._diagnostics = UsdUtils.CoalescingDiagnosticDelegate()
         self._materialx = MaterialXLayers()
+        self._arcs = ArcMender(self._materialx)
         self._finished = []  # The payloads that may be unloaded.
         self._needed = set()  # Paths that are referred to from elsewhere, and their ancestors.
         self._complete_prototypes = set()
@@ -160,8 +162,8 @@ class Stage:
                 with blaming(prefix):
                     self.usd.LoadAndUnload([prefix], [], Usd.LoadWithoutDescendants)
                     self.variants.apply_under(self.usd.GetPrimAtPath(prefix), self._stream)
-                    if self._diagnostics.TakeUncoalescedDiagnostics():
-                        self._materialx.stand_in_for_files(self.usd)
+                    while self._diagnostics.TakeUncoalescedDiagnostics() and self._arcs.mend(self.usd):
+                        self.variants.apply_under(self.usd.GetPrimAtPath(prefix), self._stream)
         self._diagnostics.TakeUncoalescedDiagnostics()
         return self.usd.GetPrimAtPath(path.GetPrimPath())
 
@@ -279,7 +281,9 @@ class Stage:
             # Listing the errors visits every prim, so it is done only if USD has complained.
             if not self._take_complaints(paths[0]):
                 return
-            self._materialx.stand_in_for_files(self.usd)
+            while self._arcs.mend(self.usd):
+                for prim in filter(None, map(self.usd.GetPrimAtPath, paths)):
+                    self.variants.apply_under(prim, self._stream)
             self._take_complaints(paths[0])
         for place, text, is_fatal in sorted(map(self._explain, self.usd.GetCompositionErrors())):
             self._stream.troubles += is_fatal

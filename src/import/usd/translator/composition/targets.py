@@ -5,6 +5,7 @@ import re
 from pxr import Sdf, Usd
 
 from composition.distinct import distinct_prims
+from composition.path_patterns import require_no_crash
 
 # In a membership expression, as in "%/World:heroes", or "%:heroes" on the same prim.
 NAMED_COLLECTION = re.compile(r"%([^\s:()]*):([\w:]+)")
@@ -23,6 +24,8 @@ def load_targets(stage, link):
                 if not (_is_collection(path) and prim.GetPath().HasPrefix(needed_by)):
                     stage.note_use_of_properties(prim)
                 pending += _targets_of(prim, path)
+    for path in filter(_is_collection, sorted(seen)):
+        require_no_crash(stage.usd, path)
 
 
 def _is_collection(path: Sdf.Path) -> bool:

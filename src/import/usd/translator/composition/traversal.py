@@ -1,5 +1,6 @@
 """The walk over the prims that a render shows."""
 
+import contextlib
 import dataclasses
 import functools
 
@@ -7,7 +8,7 @@ import numpy
 from pxr import Gf, Sdf, Usd, UsdGeom, UsdShade, UsdSkel
 
 from composition.animation import travels
-from composition.distinct import ACTIVE_PRIMS
+from composition.distinct import ACTIVE_PRIMS, distinct_prims
 from composition.overrides import MisplacedOverrides
 from composition.rigs import skeletons_under
 from composition.stage import UnreadablePayload
@@ -80,8 +81,8 @@ class Traversal:
 
     def under(self, prim, scope):
         """Yields the visible descendants of a prim, each with its scope, but none that is under an
-        instance or a point instancer. Each is drawn, or is an instance, whose parts may have another
-        purpose. Outside a prototype, each is valid only until the next is asked for."""
+        instance or a point instancer. Each is drawn, or is an instance or an instancer, whose parts
+        may have another purpose. Outside a prototype, each is valid only until the next is asked for."""
         return self._walk(self._children_of(prim, scope))
 
     def at(self, root, scope):
@@ -102,17 +103,31 @@ class Traversal:
             raise scope.fault
         if self.is_drawn(scope):
             self._stage.lost_layers.note_shown(path)
-        if (outer.prototypes or not self.is_drawn(scope)) and prim.GetTypeName() == "Camera":
+        if not self.is_drawn(scope) and prim.GetTypeName() == "Camera":
             self._note_spare(prim, outer)
         return prim, scope
 
     def _note_spare(self, prim: Usd.Prim, outer: Scope) -> None:
-        """A camera in a point instancer's prototype has no place of its own."""
-        if len(outer.placements) == len(outer.prototypes):
+        """Instances are searched apart: see ../shot/instanced_cameras.py."""
+        if not outer.prototypes:
             self._context.spare_cameras.add(str(prim.GetPath()))
 
     def yields(self, prim: Usd.Prim, scope: Scope) -> bool:
-        return self.is_drawn(scope) or prim.IsInstance()
+        return prim.IsInstance() or self.draws(prim, scope)
+
+    def draws(self, prim: Usd.Prim, scope: Scope) -> bool:
+        """Whether it is drawn, or is a point instancer whose prototypes have parts with a purpose of their own that is."""
+        if self.is_drawn(scope):
+            return True
+        roots = _prototypes_of(prim)
+        for path in roots:
+            with contextlib.suppress(UnreadablePayload):  # What is only for a proxy need not exist.
+                root = self._stage.find(path)
+                for part in distinct_prims(self._stage.load_whole(root)) if root and root.IsActive() else ():
+                    if self.is_drawn(scope.but(purpose=purpose_of(part, scope))):
+                        return True
+                    roots += [other for other in _prototypes_of(part) if other not in roots]
+        return False
 
     @staticmethod
     def goes_under(prim: Usd.Prim) -> bool:
@@ -224,10 +239,15 @@ class Traversal:
         return frozenset(kept | {purpose for purpose in said if said[purpose] == "invisible"})
 
 
+def _prototypes_of(prim: Usd.Prim) -> list[Sdf.Path]:
+    instancer = UsdGeom.PointInstancer(prim)
+    return list(instancer.GetPrototypesRel().GetForwardedTargets()) if instancer else []
+
+
 def _came_late(prim: Usd.Prim) -> bool:
-    """Whether it is in an instance or a payload, and has no payload of its own to wait for."""
+    """Whether it is in a payload, and has no payload of its own to wait for."""
     above = map(prim.GetStage().GetPrimAtPath, prim.GetPath().GetPrefixes())
-    return not prim.HasPayload() and (prim.IsInstanceProxy() or any(one.HasPayload() for one in above))
+    return not prim.HasPayload() and any(one.HasPayload() for one in above)
 
 
 def inherit(context: Context, prim: Usd.Prim, visibility: Visibility, controls: Controls) -> tuple[Visibility, Controls]:

@@ -17,7 +17,7 @@ ANYWHERE = _pattern(
     {
         "": "*:indices *:idFrom *[sS]amples* *[sS]ampling* *_SAMPLES* *[lL]ight[gG]roup *lpetag *:label *:shaderId *[cC]rypto*",
         "arnold:": """
-            id name node_entry aov aov_indirect motion_start motion_end transform_type transform_keys deform_keys opaque
+            id name dcc_name toon_id node_entry aov aov_indirect motion_start motion_end transform_type transform_keys deform_keys opaque
             subdiv_adaptive_* subdiv_frustum_* subdiv_smooth_derivs subdiv_uv_smoothing disp_padding disp_autobump autobump_visibility*
             light_group shadow_group light:* trace_sets ray_bias step_scale volume_padding compress grids velocity_outlier_threshold
             resolution portal_mode aperture_rotation aperture_blade_curvature radial_distortion_type rolling_shutter_duration
@@ -41,7 +41,7 @@ ANYWHERE = _pattern(
         """,
         "cycles:": "*pass_id *asset_name *random_id *_mis *caustics* *map_resolution *dicing_rate *max_level *shadow_terminator_*",
         "moonray:": "mesh_resolution adaptive_error *ray_epsilon motion_blur_type",
-        "omni:rtx:": "usdluxVersion autoExposure:* skip*",
+        "omni:rtx:": "usdluxVersion enableShadowTerminatorFix autoExposure:* skip*",
     }
 )
 

@@ -151,6 +151,7 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
     },
     BLURRED: {
         **_all("", "arnold:velocity_scale motion:velocityScale karma:object:volumevblurscale karma:object:mblur", 1),
+        "arnold:motion_vector_source": ("velocityPV",),
         "arnold:velocity_fps": (24,),
         "arnold:velocity_grids": ("velocity", "vel", "v"),
         "arnold:ignore_motion*": (0,),

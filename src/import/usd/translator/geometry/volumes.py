@@ -7,7 +7,7 @@ from typing import Any
 import numpy
 from pxr import Usd, UsdLux, UsdShade
 
-from composition.assets import locate
+from composition.assets import locate, with_slashes
 from composition.traversal import Scope, Traversal
 from context import Context
 from geometry.field_places import FieldPlaces, is_flat, moves, within
@@ -152,6 +152,7 @@ class Volume:
         file = context.get(asset, "filePath")
         if not file or not file.path:  # As in a frame before a simulation starts.
             return None
+        file = with_slashes(file, asset.GetAttribute("filePath"), context.time)
         if not file.resolvedPath:
             context.cannot_read(self._prim, f"{file.path} is missing", "missing-files")
             return None

@@ -7,6 +7,7 @@ from typing import NamedTuple
 
 from pxr import Gf, Sdf, Usd, UsdShade
 
+from composition.assets import with_slashes
 from composition.blender import blender_export_of
 from composition.materialx_layout import DEFINITION, UNREAD, heeded_source
 from composition.materialx_nodes import Relay, Wire, is_standard, read_port
@@ -184,7 +185,7 @@ class Shader:
     def defining_file(self):
         """A .mtlx file that may have its definition."""
         asset = self.context.get(self.prim, "info:mtlx:sourceAsset")
-        return asset.resolvedPath if asset else ""
+        return with_slashes(asset, self.prim.GetAttribute("info:mtlx:sourceAsset"), self.context.time).resolvedPath if asset else ""
 
     def body(self, output="out"):
         """If a graph defines the node, a relay whose input is that output of the graph."""

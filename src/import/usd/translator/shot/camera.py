@@ -2,7 +2,7 @@
 
 import contextlib
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 
 from pxr import Gf, Sdf, Usd, UsdGeom
 
@@ -12,6 +12,7 @@ from composition.turns import to_world
 from controls.idle import CAMERA
 from controls.unread import refuse_own_controls
 from shot.camera_motion import MOST_KEYS, View, follow
+from shot.instanced_cameras import InstancedCameras, cameras_under
 from shutter import Shutter
 from stream import StageError, blaming, require_finite
 
@@ -20,43 +21,25 @@ FARTHEST = 1e12  # No scene reaches so far.
 LENS_UNIT = 0.1  # USD gives apertures and focal lengths in tenths of the stage's unit.
 SHUTTER_OF_VECTORS = 0.5  # As in ../../../../shading/shot/shot.h.
 SIDES = ("horizontal", "vertical")
-
-
-def _comes_before(stage, one, other):
-    """Of two paths, in the stage's order."""
-    common = one.GetCommonPrefix(other)
-    if common in (one, other):
-        return common != other
-    names = stage.GetPrimAtPath(common).GetAllChildrenNames()
-    own, its = (names.index(path.GetPrefixes()[common.pathElementCount].name) for path in (one, other))
-    return own < its
-
-
-def _cameras_under(root: Usd.Prim) -> Iterator[Usd.Prim]:
-    """It enters no instance, and no further payload, since the answer must not depend on which are loaded."""
-    prims = iter(Usd.PrimRange(root))
-    for prim in prims:
-        if prim.IsInstance() or (prim.HasPayload() and prim != root):
-            prims.PruneChildren()
-        elif prim.GetTypeName() == "Camera":
-            yield prim
+ALL_PRIMS = Usd.TraverseInstanceProxies(Usd.PrimAllPrimsPredicate)
 
 
 class Framing:
     """The camera is the one that is asked for, or that of the render settings, or the stage's first."""
 
-    def __init__(self, context, asked_for):
+    def __init__(self, context, asked_for, purposes):
         self._context = context
         self._settings = None
         self._is_spare = False  # Whether the camera, if any, yields to every other.
+        self._instanced = InstancedCameras(purposes)
+        self._has_met_instanced = self._has_met_spare = False
         self._asked_for = asked_for
         if asked_for and not (Sdf.Path.IsValidPathString(asked_for) and asked_for.startswith("/")):
             raise StageError(f"--camera {asked_for}: give a prim's whole path, such as /World/camera")
         # A hidden camera counts, unless it is in a payload: most tools hide their cameras.
-        cameras = (
-            prim.GetPath() for prim in Usd.PrimRange.Stage(context.stage.usd) if prim.IsA(UsdGeom.Camera)
-        )
-        self._path = next(cameras, None)
+        first = next(cameras_under(context.stage.usd.GetPseudoRoot(), enters_payloads=True), None)
+        self._path = first.GetPath() if first else None
+        self._ranks = {}  # By a prim's path, those of its children's names.
 
     @property
     def has_camera(self):
@@ -64,8 +47,31 @@ class Framing:
 
     def offer(self, camera):
         """One that the walk has met, which may be in a payload."""
-        if not self._path or _comes_before(camera.GetStage(), camera.GetPath(), self._path):
+        if not self._path or self._comes_first(camera.GetPath()):
             self._path = camera.GetPath()
+
+    def _comes_first(self, path: Sdf.Path) -> bool:
+        """Whether it is before the camera so far, in the stage's order."""
+        common = path.GetCommonPrefix(self._path)
+        if common in (path, self._path):
+            return bool(common != self._path)
+        if common not in self._ranks:
+            names = self._context.stage.usd.GetPrimAtPath(common).GetFilteredChildrenNames(ALL_PRIMS)
+            self._ranks[common] = {name: rank for rank, name in enumerate(names)}
+        own, its = (self._ranks[common][one.GetPrefixes()[common.pathElementCount].name] for one in (path, self._path))
+        return bool(own < its)
+
+    def offer_within(self, instance: Usd.Prim) -> bool:
+        """One that the walk has met. Returns whether it has the first camera in any that the walk draws."""
+        if self._has_met_instanced or not (firsts := self._instanced.firsts_in(instance)):
+            return False
+        if True in firsts:
+            self.offer(instance.GetPrimAtPath(firsts[True]))
+            self._has_met_instanced = True
+        elif not self._has_met_spare:
+            self._context.spare_cameras.add(str(firsts[False].MakeAbsolutePath(instance.GetPath())))
+            self._has_met_spare = True
+        return True in firsts
 
     def choose(self, settings):
         self._settings = settings
@@ -93,9 +99,9 @@ class Framing:
             with contextlib.suppress(StageError):
                 if self._path:
                     stage.peek_at(path.GetCommonPrefix(self._path))  # Its children's order decides.
-                    if not _comes_before(stage.usd, path, self._path):
+                    if not self._comes_first(path):
                         continue
-                if camera := next(_cameras_under(stage.peek_at(path)), None):
+                if camera := next(cameras_under(stage.peek_at(path)), None):
                     self.offer(camera)
                 stage.unload_if_short_of_memory(path)
 

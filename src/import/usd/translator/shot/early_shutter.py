@@ -2,10 +2,9 @@
 
 import os
 
-from pxr import Sdf, UsdGeom
+from pxr import UsdGeom
 
 from composition.distinct import distinct_prims
-from composition.hidden import is_of_the_world
 from composition.stage import Stage
 from composition.traversal import Scope, Traversal
 from context import Context
@@ -22,7 +21,7 @@ class EarlyShutter:
     def __init__(self, context: Context, settings: RenderSettings) -> None:
         self._context = context
         self._settings = settings
-        self._framing = Framing(context, context.request.camera)
+        self._framing = Framing(context, context.request.camera, settings.purposes)
         self._framing.choose(settings)
         self._found = self._framing.shutter() if self._framing.has_camera else None
 
@@ -44,15 +43,13 @@ class EarlyShutter:
         with open(os.devnull, "wb") as nowhere:
             stream = Stream(nowhere)
             ahead = Context(Stage(request, stream), stream, request)
-            framing = Framing(ahead, "")
-            entered: set[tuple[Sdf.Path, bool]] = set()
+            framing = Framing(ahead, "", self._settings.purposes)
             for prim, _ in Traversal(ahead, self._settings.purposes).under(ahead.stage.usd.GetPseudoRoot(), Scope()):
                 if prim.IsA(UsdGeom.Camera):
                     framing.offer(prim)
                     break
-                if prim.IsInstance():
-                    cameras = filter(is_of_the_world, filter(UsdGeom.Camera, distinct_prims(prim, entered)))
-                    ahead.spare_cameras.update(str(camera.GetPath()) for camera in cameras)
+                if prim.IsInstance() and framing.offer_within(prim):
+                    break
             framing.choose(self._settings)
             if ahead.hidden:
                 roster = Roster(ahead, self._settings)

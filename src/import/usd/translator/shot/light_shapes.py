@@ -95,8 +95,10 @@ def _mesh(light, axes, position, points, triangles):
     points = position + sum(numpy.array(points)[:, axis, None] * axes[axis] for axis in range(3))
     triangles = numpy.array(triangles)[:, :: -1 if _mirrors(axes) else 1]
     area = _area_of(points[triangles])
-    axis = _facing(axes) if light.kind == "DiskLight" else -axes[2]
-    return _area_light(light, area, axes, axis, type="mesh", positions=points, triangles=triangles)
+    shape = {"type": "mesh", "positions": points, "triangles": triangles}
+    if light.kind == "DiskLight":  # A beam that a shot gives it points as a round one's would.
+        return _area_light(light, area, axes, None, **shape, axis=_facing(axes))
+    return _area_light(light, area, axes, -axes[2], **shape)
 
 
 def _facing(axes: Array) -> Array:
@@ -105,7 +107,7 @@ def _facing(axes: Array) -> Array:
     return normal if _mirrors(axes) else -normal
 
 
-def _area_light(light, area, axes, axis, **shape):
+def _area_light(light, area, axes, axis, /, **shape):
     """`axis` is that of its beam, or None for where the shape faces."""
     if area == 0:
         return None

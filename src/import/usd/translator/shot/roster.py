@@ -5,7 +5,7 @@ import dataclasses
 from collections.abc import Iterable, Iterator
 
 import numpy
-from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdVol
+from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdShade, UsdVol
 
 from composition.bindings import bound_material
 from composition.distinct import distinct_prims
@@ -15,6 +15,7 @@ from context import Context
 from geometry.movers import is_animated
 from shading.looks import name_of
 from shot.first_boxes import NOTHING, FirstBoxes, Points
+from shot.instanced_cameras import InstancedCameras, cameras_under
 from shot.lamps import is_ever_a_lamp
 from shot.lights import GROUP_ATTRIBUTES, group_name
 from shot.mesh_lights import is_of_the_shot
@@ -45,7 +46,9 @@ class Roster:
         self._stage = context.stage
         self._settings = settings
         self._boxes = FirstBoxes(context.stage.usd.GetStartTimeCode(), settings.purposes)
-        self._prototypes: dict[Sdf.Path | str, Contents] = {}
+        self._prototypes: dict[Sdf.Path, Contents] = {}
+        self._instanced = InstancedCameras(settings.purposes)
+        self._hidden_assets: dict[tuple[str, str], tuple[Contents, dict[bool, Sdf.Path]]] = {}  # With their cameras.
         self._assets: dict[str, StillAsset | None] = {}  # None stands for one that has been met, and is not recorded.
         self._recording: tuple[str, StillAsset] | None = None
         self.unseen_holders: set[str] = set()  # See `give_lasting_names`.
@@ -67,14 +70,9 @@ class Roster:
         for prim in prims_under(self._stage, self._context.hidden, self):
             path = prim.GetPath()
             if prim.IsA(UsdGeom.Camera) and is_of_the_world(prim):
-                is_drawn = UsdGeom.Imageable(prim).ComputePurpose() in self._settings.purposes
-                self._add_camera(path, is_drawn)
-                if self._recording and path.HasPrefix(self._recording[1].root):
-                    self._recording[1].cameras[path] = is_drawn
+                self._add_camera(path, UsdGeom.Imageable(prim).ComputePurpose() in self._settings.purposes)
             if loads_as_instance(prim) and not prim.IsA(UsdGeom.PointInstancer):
-                if (asset := asset_in(prim)) not in self._prototypes or prim.IsLoaded():
-                    self._prototypes[asset] = self._of_hidden(path)
-                contents = self._prototypes[asset]
+                contents = self._of_hidden_instance(prim)
             elif prim.IsA(UsdGeom.PointInstancer):
                 contents = self._of_hidden(path)
             else:
@@ -108,6 +106,21 @@ class Roster:
                 self._assets[key] = asset
         self._recording = None
 
+    def passes(self, never_shown: Usd.Prim) -> None:
+        if not never_shown.IsA(UsdShade.NodeGraph) and (camera := next(cameras_under(never_shown), None)) and is_of_the_world(never_shown):
+            self._add_camera(camera.GetPath(), False)
+
+    def _of_hidden_instance(self, prim: Usd.Prim) -> Contents:
+        """It adds its cameras. Of the copies that are not loaded, the first stands for all."""
+        path, key = prim.GetPath(), (asset_in(prim), UsdGeom.Imageable(prim).ComputePurpose())
+        if key not in self._hidden_assets or prim.IsLoaded():
+            self._hidden_assets[key] = self._of_hidden(path), self._instanced.firsts_in(self._at(path))
+        contents, cameras = self._hidden_assets[key]
+        if cameras and is_of_the_world(self._at(path)):
+            for is_drawn, camera in cameras.items():
+                self._add_camera(camera.MakeAbsolutePath(path), is_drawn)
+        return contents
+
     def _write_copy(self, path: Sdf.Path, asset: StillAsset) -> None:
         root = self._stage.peek_at(path) if asset.places_itself else self._at(path)
         if self._stage.is_animated and may_show(root) and is_of_the_world(root):
@@ -119,6 +132,8 @@ class Roster:
 
     def _add_camera(self, path: Sdf.Path, is_drawn: bool) -> None:
         (self.cameras if is_drawn else self._context.spare_cameras).add(str(path))
+        if self._recording and path.HasPrefix(self._recording[1].root):
+            self._recording[1].cameras[path] = is_drawn
 
     def _at(self, path: Sdf.Path) -> Usd.Prim:
         return self._stage.usd.GetPrimAtPath(path)
@@ -135,8 +150,6 @@ class Roster:
         prims = [inner for root in roots for inner in _showing_under(root)]
         contents = self._contents_of(prims, _never_placed_by(prim))
         contents.parts |= _parts_among(prims, path) if contents.parts else set()
-        if prim.IsA(UsdGeom.PointInstancer):
-            contents.parts |= {tag + part for tag in lasting_tags(self._context, prim) for part in contents.parts}
         return self._with_box(contents, prim) if self._stage.is_animated else contents
 
     def _of_instance(self, instance: Usd.Prim) -> Contents:
@@ -221,17 +234,28 @@ def _never_placed_by(prim: Usd.Prim) -> frozenset[Sdf.Path]:
 def _parts_among(prims: Iterable[Usd.Prim], root: Sdf.Path) -> set[str]:
     """As in `Contents`, of those that have a visibility of their own."""
     paths: list[Sdf.Path] = []
+    tags: dict[Sdf.Path, list[str]] = {}  # Of the point instancers among those.
     firsts: dict[Usd.Prim, tuple[Sdf.Path, int]] = {}  # By prototype, the one instance that is entered, and where its parts start.
     for prim in prims:
         if NAMES.keys() & prim.GetAuthoredPropertyNames():
             paths.append(prim.GetPath())
+            if prim.IsA(UsdGeom.PointInstancer) and (own := lasting_tags(prim)):
+                tags[prim.GetPath()] = own
         if prim.IsInstance() and len(paths) < MOST_OBJECTS:
             first, index = firsts.setdefault(prim.GetPrototype(), (prim.GetPath(), len(paths)))
             for path in map(paths.__getitem__, range(index, len(paths))):
                 if not path.HasPrefix(first):
                     break
                 paths.append(path.ReplacePrefix(first, prim.GetPath()))
-    return {str(path).removeprefix(str(root)) if path.HasPrefix(root) else str(path) for path in paths}
+                if path in tags:
+                    tags[paths[-1]] = tags[path]
+    parts = {str(path).removeprefix(str(root)) if path.HasPrefix(root) else str(path) for path in paths}
+    for path in paths if tags else ():
+        # What an instancer places from elsewhere is named by its whole path.
+        for instancer in filter(tags.__contains__, path.GetPrefixes() if path.HasPrefix(root) else [root]):
+            start, end = str(instancer).removeprefix(str(root)), str(path).removeprefix(str(instancer)) if path.HasPrefix(root) else str(path)
+            parts.update(start + tag + end for tag in tags[instancer])
+    return parts
 
 
 def _is_nested(prim: Usd.Prim) -> bool:

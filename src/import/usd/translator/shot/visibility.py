@@ -132,15 +132,28 @@ def alike_instances(context: Context, instancer: Usd.Prim, members: NDArray[Any]
         yield f"[{first}]", {name: values[first] for name, values in arrays.items()}, members[like[members] == first]
 
 
-def lasting_tags(context: Context, instancer: Usd.Prim) -> list[str]:
-    """What `alike_instances` puts in the names of all the groups, if they are the same at every frame."""
-    authored = instancer.GetAuthoredPropertyNames()
-    if any(one.ValueMightBeTimeVarying() for one in filter(None, map(instancer.GetAttribute, NAMES.keys() & authored))):
+def lasting_tags(instancer: Usd.Prim) -> list[str]:
+    """What `alike_instances` puts in the names of its groups, at any frame."""
+    names = sorted(NAMES.keys() & instancer.GetAuthoredPropertyNames(), reverse=True)
+    chosen = {NAMES[name]: one for name in names if (one := instancer.GetAttribute(name)) and one.GetTypeName().isArray}
+    sources = [UsdGeom.Primvar(one) or one for one in chosen.values()]
+    firsts: set[int] = set()
+    for time in {time for source in sources for time in source.GetTimeSamples()} or {0}:
+        with contextlib.suppress(*FAULTS_OF_VALUES):  # What is hidden need not be readable.
+            firsts.update(_firsts_of([one.ComputeFlattened(time) if isinstance(one, UsdGeom.Primvar) else one.Get(time) for one in sources]))
+    return [f"[{first}]" for first in sorted(firsts)]
+
+
+def _firsts_of(arrays: list[Any]) -> list[int]:
+    """The number of the first instance of each kind, unless all are alike."""
+    columns = [column for array in arrays if array and ((column := numpy.asarray(array)) != column[0]).any()]
+    if not columns:
         return []
-    with contextlib.suppress(*FAULTS_OF_VALUES):  # What is hidden need not be readable.
-        count = max(map(len, _arrays_of(context, instancer, authored).values()), default=0)
-        return [tag for tag, _, _ in alike_instances(context, instancer, numpy.arange(count))]
-    return []
+    count = min(map(len, columns))
+    kinds = columns[0][:count]
+    for column in columns[1:]:
+        kinds = numpy.unique(kinds, return_inverse=True)[1] * count + numpy.unique(column[:count], return_inverse=True)[1]
+    return list(map(int, numpy.unique(kinds, return_index=True)[1]))
 
 
 @functools.cache

@@ -1,0 +1,70 @@
+#include "shading/shot/mesh_pose.h"
+
+#include <algorithm>
+#include <numbers>
+
+#include "shading/lights/aim.h"
+
+namespace ferry {
+namespace {
+
+constexpr double kLeastSine = 1e-6;
+
+struct Surface {
+  explicit Surface(const MeshShape& mesh) {
+    for (const auto& [a, b, c] : mesh.triangles) {
+      if (std::max({a, b, c}) >= mesh.positions.size()) continue;  // The shot's check refuses it.
+      const Vec3d normal =
+          cross(mesh.positions[b] - mesh.positions[a], mesh.positions[c] - mesh.positions[a]) / 2.0;
+      facing += normal;
+      area += length(normal);
+    }
+  }
+  bool is_closed() const { return length(facing) < area / 4; }  // A hemisphere has a half.
+
+  Vec3d facing;
+  double area = 0;
+};
+
+// Both have unit length. Two reflections make a turn.
+Matrix3d shortest_turn(Vec3d from, Vec3d to) {
+  const Vec3d halfway =
+      length(from + to) > kLeastSine ? normalize(from + to) : Aim(from, {0, 1, 0}).right;
+  const auto turned = [&](Vec3d v) {
+    v = v - from * (2 * dot(v, from));
+    return v - halfway * (2 * dot(v, halfway));
+  };
+  return {turned({1, 0, 0}), turned({0, 1, 0}), turned({0, 0, 1})};
+}
+
+void transform_mesh(const Matrix3d& by, Light& light) {
+  const Vec3d pivot = place_of(light);
+  auto& mesh = std::get<MeshShape>(std::get<AreaLight>(light.source).shape);
+  for (Vec3d& position : mesh.positions) position = pivot + by * (position - pivot);
+  for (std::vector<Vec3d>& key : mesh.deformation) {
+    for (Vec3d& offset : key) offset = by * offset;
+  }
+}
+
+}  // namespace
+
+void face_mesh_toward(Vec3d direction, Light& light) {
+  const Surface surface(*mesh_of(light));
+  if (!std::isnormal(surface.area)) return;
+  Vec3d& axis = std::get<AreaLight>(light.source).beam.axis;
+  const Vec3d aim = normalize_or(axis, {0, -1, 0});
+  const Vec3d from = surface.is_closed() ? aim : normalize(surface.facing);
+  const Vec3d to = normalize(direction);
+  transform_mesh(shortest_turn(from, to), light);
+  if (length(aim - from) < kLeastSine) axis = to;
+}
+
+void give_mesh_a_radius(double radius, Light& light) {
+  const Surface surface(*mesh_of(light));
+  if (!std::isnormal(surface.area)) return;
+  const double unit_area = (surface.is_closed() ? 4 : 1) * std::numbers::pi;
+  const double scale = radius * std::sqrt(unit_area / surface.area);
+  transform_mesh({{scale, 0, 0}, {0, scale, 0}, {0, 0, scale}}, light);
+}
+
+}  // namespace ferry

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "shading/shot/light_settings.h"
+
+// A source's disk or sphere is a mesh at the frames that stretch it, and one change must suit both.
+// So a mesh light is turned and sized as those are, about its `place_of`. A mesh with no area is
+// left as it is.
+namespace ferry {
+
+// Turns it the shortest way. A closed mesh faces along its beam's axis, and an open one where its
+// triangles do on the whole. An axis that points there turns too.
+void face_mesh_toward(Vec3d direction, Light& light);
+
+// Gives it the area of a disk of that radius, or of a sphere if it is closed.
+void give_mesh_a_radius(double radius, Light& light);
+
+}  // namespace ferry
