@@ -54,4 +54,15 @@ At first a straggler's own pieces were raced only once they were overdue. One ru
 | d44ac740 | 5%, 4% and 5% of its samples after 80 to 100 s, when it was stopped | 3.75, 2.33 and 4.18 by then |
 | 668e1aaf | Exact after 50, 46 and 63 s, with 100 workers killed | 1.09, 1.00 and 1.27 |
 
-In the second run of 668e1aaf the kill came only at 97%. One leader lasted in each, and no cap was passed. **The stand-in has not been run at 20 GB, or with `--production`,** since these fixes.
+In the second run of 668e1aaf the kill came only at 97%. One leader lasted in each, and no cap was passed.
+
+These are single runs of 1e0a95e1 on the same machine, which had 68 GB of free disk.
+
+| Harbor | The frame | Rays, over one process's | The check |
+|---|---|---|---|
+| 20 GB | Exact after 83 s, with 100 workers killed at 46% | 1.03 | **It exits 1.** No cap was passed, but the leader lost its term once, while the harbor was being generated |
+| 8 GB, `--production` | Exact after 121 s, with 100 workers killed at 96% | 1.10 | It passes |
+| 16 GB, `--production` | Refused: its copies need 62 GB, and 45 GB were free by then | | |
+
+At 20 GB the workers' writes held up etcd, which shares their disk, for 11 s. The same coordinator led again 3 s later, and `generate` went on. In the production run the recorded samples
+leapt from 3% to 96% between two looks, so the kill tested little. No size between 8 and 16 GB was tried.
