@@ -10,11 +10,11 @@
 
 **Fix.** A term's serials start at the median of the clocks of the leader and of the failure domains that it has heard, and a tie goes to the leader. So two domains outvote a leader that is ahead or behind.
 
-With fewer than two domains up at a term's first change, there is no majority, and the leader's clock still decides. No order can do without a clock. To let the branch that etcd now has win was considered, and is wrong
+The vote is [repeated for later changes](early-change-keeps-a-wrong-clock.md). With fewer than two domains up, there is no majority, and the leader's clock still decides. No order can do without a clock. To let the branch that etcd now has win was considered, and is wrong
 when an operator restores one snapshot, works, and then restores a later one: the two histories differ only in the time of day.
 
 **Test.** `system.skewed_clocks.Ahead.test_a_push_that_etcd_forgot_does_not_undo_a_later_one`.
 
 **Cost.** None.
 
-**Attempts to break it.** An independent tester reports: Held with a client waiting through a failover, but the push was still undone when a change came before the workers were heard (open), and with one wrong worker in each rack (fixed).
+**Attempts to break it.** An independent tester reports: Held with a client waiting through a failover, but the push was still undone when a change came before the workers were heard (fixed), and with one wrong worker in each rack (fixed).

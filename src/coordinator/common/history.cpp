@@ -9,6 +9,18 @@ constexpr int kMaxSpans = 32;
 constexpr int kMaxListed = 32;
 constexpr uint64_t kLeastLeap = 1 << 24;
 constexpr double kLatestNanosecond = 0x1p62;
+constexpr double kSlackSeconds =
+    5;  // A heartbeat that is late makes its worker's clock seem behind.
+
+bool covers(const google::protobuf::RepeatedPtrField<pb::HistoryRecord::Span>& spans,
+            uint64_t serial) {
+  return std::ranges::any_of(
+      spans, [&](const auto& span) { return span.first() <= serial && serial <= span.last(); });
+}
+
+uint64_t time_of(const pb::RecordCopy& copy) {
+  return copy.has_unix_nanoseconds() ? copy.unix_nanoseconds() : copy.serial();
+}
 
 void unlist(pb::HistoryRecord& record, const pb::RecordCopy& copy) {
   auto& listed = *record.mutable_uncopied();
@@ -33,15 +45,20 @@ uint64_t History::last_serial() const {
   return record_.spans().empty() ? 0 : record_.spans().rbegin()->last();
 }
 
+uint64_t History::time_of_day(double correction) const {
+  return static_cast<uint64_t>(
+      std::clamp((runtime_.unix_seconds() + correction) * 1e9, 0.0, kLatestNanosecond));
+}
+
+// A leader that learns that its clock is behind starts another run.
 uint64_t History::next_serial() {
   auto& spans = *record_.mutable_spans();
   uint64_t serial = last_serial() + 1;
-  if (!has_span_) {
-    has_span_ = true;
-    const double now =
-        std::clamp((runtime_.unix_seconds() + clock_correction()) * 1e9, 0.0, kLatestNanosecond);
+  const double correction = clock_correction();
+  if (!span_correction_ || correction > *span_correction_ + kSlackSeconds) {
+    span_correction_ = correction;
     serial =
-        std::max(serial, static_cast<uint64_t>(now)) + kLeastLeap + runtime_.random() % kLeastLeap;
+        std::max(serial, time_of_day(correction)) + kLeastLeap + runtime_.random() % kLeastLeap;
     spans.Add()->set_first(serial);
   }
   if (spans.size() > kMaxSpans) {
@@ -75,9 +92,7 @@ void History::write(Election::Writes writes, std::function<void()> done) {
 }
 
 bool History::has(const pb::HistoryRecord& record, uint64_t serial) {
-  return serial == 0 || std::ranges::any_of(record.spans(), [&](const auto& span) {
-           return span.first() <= serial && serial <= span.last();
-         });
+  return serial == 0 || covers(record.spans(), serial);
 }
 
 bool History::has_recalled(uint64_t mark) const {
@@ -92,10 +107,36 @@ void History::close_gaps() {
   election_.write({{kKey, record_.SerializeAsString()}}, [] {});
 }
 
+// Changes that were taken back are in no span until the gaps are closed, so until then only the
+// serials say that later ones follow them.
+std::vector<pb::RecordCopy> History::dated_copies() const {
+  const double correction = clock_correction();
+  const uint64_t now = time_of_day(correction), latest = time_of_day(correction + kSlackSeconds);
+  std::vector<pb::RecordCopy> copies;
+  for (const auto& entry : uncopied_) {
+    pb::RecordCopy& copy = copies.emplace_back(entry.second);
+    if (copy.serial() <= latest || !record_.recalled().empty()) continue;
+    copy.set_unix_nanoseconds(now);
+    for (const pb::HistoryRecord::Span& span : record_.spans()) {
+      if (span.last() >= now && span.first() <= copy.serial()) *copy.add_earlier() = span;
+    }
+  }
+  std::ranges::stable_sort(copies, {}, &pb::RecordCopy::serial);
+  return copies;
+}
+
 void History::note_copied(const pb::RecordCopy& copy) {
   unlist(record_, copy);
   const auto found = uncopied_.find(copy.key());
   if (found != uncopied_.end() && found->second.serial() <= copy.serial()) uncopied_.erase(found);
+}
+
+bool is_later(const pb::RecordCopy& one, const pb::RecordCopy& other) {
+  if (one.serial() == other.serial()) return false;
+  const auto [lower, higher] = std::ranges::minmax(one, other, {}, &pb::RecordCopy::serial);
+  const bool is_higher_later =
+      covers(higher.earlier(), lower.serial()) || time_of(higher) >= time_of(lower);
+  return is_higher_later == (&higher == &one);
 }
 
 }  // namespace ferry

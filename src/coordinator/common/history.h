@@ -9,7 +9,7 @@ namespace ferry {
 // which serials etcd has had. Workers are given copies of a change only after it has committed. So
 // a copy whose serial is not in the history is of a change that etcd has forgotten.
 //
-// Each leader's serials are a run that starts at a random place, so a forgotten serial is not given
+// A leader's serials are a run that starts at a random place, so a forgotten serial is not given
 // out again. The place also follows the time of day, which decides only which of two changes to a
 // key lasts, if the second was made while nobody who knew of the first was up.
 class History {
@@ -34,6 +34,8 @@ class History {
 
   // The changes that have committed, and that no worker is known to have.
   const Copies& uncopied() const { return uncopied_; }
+  // The same, as workers are to keep them, in the order of their serials.
+  std::vector<pb::RecordCopy> dated_copies() const;
   void note_copied(const pb::RecordCopy& copy);
   std::function<void()> on_uncopied = [] {};
   // It may add to a change's writes. What it adds is not copied.
@@ -42,13 +44,17 @@ class History {
   std::function<double()> clock_correction = [] { return 0.0; };
 
  private:
+  uint64_t time_of_day(double correction) const;
   uint64_t next_serial();
 
   Runtime& runtime_;
   Election& election_;
-  pb::HistoryRecord record_;  // Its `uncopied` has the changes under way too.
-  bool has_span_ = false;
+  pb::HistoryRecord record_;               // Its `uncopied` has the changes under way too.
+  std::optional<double> span_correction_;  // That with which this leader's latest run began.
   Copies uncopied_;
 };
+
+// Of two changes, one that led up to the other is the earlier. Otherwise the time of day decides.
+bool is_later(const pb::RecordCopy& one, const pb::RecordCopy& other);
 
 }  // namespace ferry

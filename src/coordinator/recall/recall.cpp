@@ -177,7 +177,7 @@ void Recall::finish() {
     return;
   }
   context_.runtime.warn("the workers have records that etcd has forgotten, which are taken back");
-  for (const auto& entry : context_.history.uncopied()) gathering_->add(entry.second);
+  for (const pb::RecordCopy& copy : context_.history.dated_copies()) gathering_->add(copy);
   context_.runtime.after({}, lifetime_.guard([this] {
     const std::function<void(Gathering)> end_term = on_gathered_;  // It destroys this object.
     end_term(std::move(*gathering_));

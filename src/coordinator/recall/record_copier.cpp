@@ -61,9 +61,8 @@ void RecordCopier::send() {
   const std::vector<WorkerNumber> keepers = choose_keepers();
   if (keepers.empty()) return;
   meet(keepers);
-  const auto copies = std::make_shared<std::vector<pb::RecordCopy>>();
-  for (const auto& entry : context_.history.uncopied()) copies->push_back(entry.second);
-  std::ranges::stable_sort(*copies, {}, &pb::RecordCopy::serial);
+  const auto copies =
+      std::make_shared<std::vector<pb::RecordCopy>>(context_.history.dated_copies());
 
   is_sending_ = true;
   const auto awaited = std::make_shared<size_t>(keepers.size());
@@ -116,7 +115,7 @@ void RecordCopier::read_next() {
   const auto take = [this, worker](const pb::RecordCopy& copy) {
     if (!context_.history.has(copy.serial())) return;  // That is left to Recall.
     Entry& entry = round_->by_subject[subject_of(copy)];
-    if (copy.serial() > entry.copy.serial()) entry = {copy};
+    if (is_later(copy, entry.copy)) entry = {copy};
     if (copy.serial() == entry.copy.serial()) entry.holders.insert(worker);
   };
   recall_.read(worker, take, [this](bool has_all) {

@@ -68,9 +68,9 @@ class Mender {
     if (prefix == Membership::kPrefix)
       std::ranges::stable_sort(copies, {}, &pb::RecordCopy::serial);
     for (const pb::RecordCopy* copy : copies) {
-      if (!History::has(history_, copy->serial()) &&
-          copy->serial() > Stamps::serial_of(copy->key(), entries_))
-        (this->*take)(*copy);
+      pb::RecordCopy stamped;
+      stamped.set_serial(Stamps::serial_of(copy->key(), entries_));
+      if (!History::has(history_, copy->serial()) && is_later(*copy, stamped)) (this->*take)(*copy);
     }
   }
 
@@ -183,7 +183,7 @@ void Gathering::add(const pb::RecordCopy& copy) {
   if (copy.ByteSizeLong() > Transaction::kMaxBytes * 3 / 4) return;
   highest_serial = max(highest_serial, copy.serial());
   pb::RecordCopy& newest = copies[subject_of(copy)];
-  if (copy.serial() >= newest.serial()) newest = copy;
+  if (!is_later(newest, copy)) newest = copy;
 }
 
 std::vector<Election::Writes> take_back(const Gathering& gathering, Election::Entries& entries) {

@@ -87,6 +87,4 @@ class Votes(SkewTest):
         self.farm.restart(old[1])
         self.await_workers(2)
         last = self.push_on_both_sides_of_a_rollback(old)
-        meant = self.names()["city"]
-        with self.known_bug("early-change-keeps-a-wrong-clock", needs_a_race=True):
-            self.assertEqual(meant, last)
+        self.assertEqual(self.names()["city"], last)

@@ -1,0 +1,91 @@
+#include "coordinator/common/history.h"
+
+#include <gtest/gtest.h>
+
+#include "coordinator/candidate.h"
+
+namespace ferry::testing {
+namespace {
+
+constexpr double kHour = 3600;
+
+class HistoryTest : public ::testing::Test {
+ protected:
+  HistoryTest() { world_.run_for(1s); }
+
+  // A leader's, which starts from these records.
+  History term(const Election::Entries& etcd = {}) {
+    return {leader_.process, leader_.election, etcd};
+  }
+
+  // The copy of a change that is made a minute later, while the clocks are thought to be so far
+  // ahead.
+  pb::RecordCopy change(History& history, double error) {
+    world_.run_for(60s);
+    history.clock_correction = [error] { return error; };
+    history.write({{"names/city", "a scene"}});
+    world_.run_for(1s);
+    return history.dated_copies().at(0);
+  }
+
+  // The records of an etcd that has had these changes, each in a run of its own.
+  static Election::Entries etcd_after(const std::vector<pb::RecordCopy>& copies) {
+    pb::HistoryRecord record;
+    for (const pb::RecordCopy& copy : copies) {
+      pb::HistoryRecord::Span& span = *record.add_spans();
+      span.set_first(copy.serial());
+      span.set_last(copy.serial());
+    }
+    return {{History::kKey, record.SerializeAsString()}};
+  }
+
+  static void expect_in_order(const std::vector<pb::RecordCopy>& copies) {
+    for (size_t one = 0; one < copies.size(); ++one) {
+      for (size_t other = 0; other < copies.size(); ++other)
+        EXPECT_EQ(is_later(copies[one], copies[other]), one > other) << one << " and " << other;
+    }
+  }
+
+  World world_;
+  Candidate leader_{world_, "leader"};
+};
+
+TEST_F(HistoryTest, ACopyHasNoDateIfTheClocksAreRight) {
+  History history = term();
+  const pb::RecordCopy copy = change(history, 0);
+  EXPECT_FALSE(copy.has_unix_nanoseconds());
+  EXPECT_TRUE(copy.earlier().empty());
+}
+
+TEST_F(HistoryTest, AWrongClockAtTheFirstChangeDoesNotMisplaceTheNext) {
+  for (const double error : {kHour, -kHour}) {
+    History before = term(), wrong = term(), after = term();
+    const pb::RecordCopy earlier = change(before, 0);
+    change(wrong, error);
+    const pb::RecordCopy outvoted = change(wrong, 0);
+    expect_in_order({earlier, outvoted, change(after, 0)});
+  }
+}
+
+TEST_F(HistoryTest, AChangeFollowsThoseThatLedUpToItWhateverTheClocks) {
+  std::vector<pb::RecordCopy> copies;
+  for (const double error : {kHour, 0.0, -kHour, 2 * kHour, kHour, 0.0, 0.0}) {
+    History history = term(etcd_after(copies));
+    copies.push_back(change(history, error));
+  }
+  expect_in_order(copies);
+}
+
+TEST_F(HistoryTest, ChangesAfterOneBackupGoByTheTimeThoughItsSerialsAreAhead) {
+  History wrong = term();
+  std::vector<pb::RecordCopy> copies = {change(wrong, kHour)};
+  const Election::Entries backup = etcd_after(copies);
+  for (int restores = 0; restores < 8; ++restores) {
+    History history = term(backup);
+    copies.push_back(change(history, 0));
+  }
+  expect_in_order(copies);
+}
+
+}  // namespace
+}  // namespace ferry::testing
