@@ -17,4 +17,17 @@
 **Keeping what is under way.** A stop now [loses only the pixels that have a path in flight](../work-under-way.md), and a newcomer's deal loses nothing. In one short trial of each on eight shared cores, three frames took 15 to 44 s,
 and two without that took 12 and 80 s. One with no fault takes 5 s, so the stops still cost much.
 
-**Next.** Let the hits that lack such a page wait too.
+**In the simulator** the job need not stop at all. On eight workers of one thread, with a store, no region was ever waited for:
+
+| A turn takes | The frame, with no fault | Under this churn |
+|---|---|---|
+| 20 ms | 6 s | 16 s, and 1.6 times its rays |
+| 60 ms | Not measured | 49% after 90 s, and 4 times its rays |
+| 150 ms | 39 s | 16% after 300 s, and 12 times its rays |
+
+A home has thousands of paths open at once, and each loss starts their unfinished pixels again. So few pieces end within the 24 s that their home lives, and a home takes its open pieces with it.
+Real workers trace far more paths a second than these, so this may be only part of the real cause.
+
+**Test.** `simulator.ConstantChurn.AtMostTriplesTheTimeOfAFrame`, which is marked as expected to fail. The frame must end once the churn does.
+
+**Next.** Let the hits that lack such a page wait too. Have a home open fewer pieces while losses keep coming.

@@ -11,7 +11,7 @@
 **Fix.** A worker says when it rests, and the median leaves it out. A first attempt had it report its last trial's wait instead. That was out of date whenever the disk grew slower, and 400 workers still went down.
 
 With the fix, in one run beside the neighbours and a build, 234 workers went down once and 22 a minute later, after waits of over 20 s, and then none for three minutes. The first leader
-lasted. But the frame was only at 37% five minutes after the kill, when the run was stopped, as the workers waited for a core or the disk 70% of the time. So **the reproduction has not been seen to hold with its 96 neighbours.**
+lasted. But the frame was only at 37% five minutes after the kill, when the run was stopped, as the workers waited for a core or the disk 70% of the time. So **the reproduction has not been seen to hold with its 96 neighbours.** The crawl is [a bug of its own](busy-disks-repeat-work.md), and is open.
 
 **Test.** `coordinator.Membership.DisksThatRestAfterASlowTrialAreNoMeasureForAPromptOne` and `worker.DiskHealth.ASlowDiskIsNeverReportedAsPromptWhileItRests`, which were seen to fail without the fix.
 

@@ -13,6 +13,9 @@
 **What is left.** In seed 87 the artist's one job never rested, and was first in every worker's lineup for the last 45 s. But it has few tiles and long paths, so it never has more than a few hundred rays to cast, and fills a fifth of the threads.
 The flood gets what it leaves, and the check allows only twice as much. The flood's first passes also go ahead of it. Limiting those to 3 s out of turn did not mend the seed, and was not kept.
 
-**Test.** `simulator.Simulation.SharesTheFarmBesideAFlood` has 8 seeds, which pass. Which seeds fail changes with every change to the roles, so none is marked.
+It needs no fault. A frame of one tile with subsurface walks took 12 s on three idle workers, of which it filled under a third. Beside a flood it took 31 s, and the flood had six times its thread time.
+Each of its rays waits, at every hop, for the turns that are under way. Holding threads idle for it would mend the shares, at the cost of every other job, and has not been tried.
+
+**Test.** `simulator.LongPathsBesideAFlood.GetTheirArtistsShare`, which is marked as expected to fail. `simulator.Simulation.SharesTheFarmBesideAFlood` has 8 seeds, which pass.
 
 **Cost.** A job that is starved gets half of the time, and not three quarters.

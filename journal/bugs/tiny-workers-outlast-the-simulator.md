@@ -24,7 +24,8 @@
 
 The slowest of those sixty now takes 65% of its limit. A quarter of the inbox did about as well as half. To queue a second turn always was worse than never (937 s), since each ray then waits for two.
 
-**Test.** `worker.WorkStealer.ATinyHomeStealsNoMoreThanItsWindowHolds`, and the simulator's mixed faults.
+**Test.** `worker.WorkStealer.ATinyHomeStealsNoMoreThanItsWindowHolds`, and the simulator's mixed faults. What is left has
+`simulator.TinyWorkers.DoNotGoAtThePaceOfOneThreadThatServesAHotRegion`, which is marked as expected to fail.
 
 **Cost.** None that was seen. The inbox of a real worker, which has at least 48 MB, holds many turns.
 
@@ -38,5 +39,7 @@ under a fifth of their longest jobs' paths are traced twice. The frame goes at t
 | The same | Over 925, and failed | 33% | 96% |
 
 Replicas do not help there. Seed 34 has none. In seed 7 the assignees of the slow scene's hot regions never get them, probably since they have room for under two average regions, and the leader knows only the average size.
+
+With no fault, six workers of three threads took 100 s for a narrow view. When the server of its hottest region had one thread they took 178 s, and when any other had, 98 to 127 s.
 
 **Next.** Let a region's other holder serve it, if that has more threads to spare and no replica fits.

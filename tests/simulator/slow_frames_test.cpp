@@ -1,0 +1,195 @@
+// Frames that end, exact, but far later than they should. Each test sets up its cause by hand, and
+// draws its shots apart from the roles, so that a change to their random numbers does not move it.
+
+#include "coordinator/schedule/fair_share.h"
+#include "simulator/calm_farm.h"
+#include "support/known_bug.h"
+
+namespace ferry::simulator {
+namespace {
+
+class SlowFrames : public CalmFarm {
+ protected:
+  using Filter = bool (*)(const Shot&);
+
+  SlowFrames(const Scenario& chosen, uint32_t threads) : CalmFarm(chosen) {
+    for (size_t index = 0; index < chosen.workers; ++index) set_threads(worker(index), threads);
+    run_for(5s);
+  }
+
+  static Scenario farm_of(uint32_t workers, Duration turn) {
+    Scenario chosen = scenario();
+    chosen.workers = workers;
+    chosen.compute_time = turn;
+    chosen.max_waiting_jobs = 256;
+    return chosen;
+  }
+  void set_threads(Machine& machine, uint32_t threads) {
+    farm_.crash(machine, Farm::Crash::kKill);
+    machine.hardware.threads = threads;
+    farm_.start(machine);
+  }
+
+  static bool is_plain(const Shot& shot) {
+    return shot.samples == 16 && shot.bounces >= 2 && shot.bounces < 5 && shot.materials.empty();
+  }
+  static bool is_wide(const Shot& shot) { return is_plain(shot) && shot.camera.fov > 10; }
+  static bool is_narrow(const Shot& shot) { return is_plain(shot) && shot.camera.fov < 10; }
+
+  Order& draw(std::string_view artist, const ToyScene& scene, uint32_t tiles, uint32_t rows,
+              Filter is_fit) {
+    do orders_.emplace_back(new_key(artist), scene, tiles, rows, random_);
+    while (!is_fit(orders_.back().shot));
+    return orders_.back();
+  }
+  Order& repeat(const Order& order) { return orders_.emplace_back(new_key(order.artist()), order); }
+
+  pb::JobInfo info(const Order& order) {
+    pb::ApiRequest request;
+    request.mutable_job()->set_job(order.job);
+    return ask(request).job();
+  }
+  // From when the farm took the job.
+  Duration time_taken(Order& order) {
+    EXPECT_TRUE(finishes(place(order), 20min));
+    const pb::JobInfo job = info(order);
+    return 1ms * static_cast<int64_t>(1000 * (job.ended_at() - job.submitted_at()));
+  }
+
+ private:
+  std::string new_key(std::string_view artist) const {
+    return fmt::format("{}/{}", artist, orders_.size());
+  }
+
+  Random random_{1};
+};
+
+class LongPathsBesideAFlood : public SlowFrames {
+ protected:
+  static constexpr uint32_t kThreads = 3;
+
+  LongPathsBesideAFlood() : SlowFrames(farm_of(3, 600ms), kThreads) {}
+
+  static bool has_long_paths(const Shot& shot) {
+    return shot.samples > 16 && shot.bounces > 5 && !shot.materials.empty();
+  }
+  // In seconds of the whole farm.
+  double work_had_by(std::string_view artist) {
+    uint64_t microseconds = 0;
+    for (const Order& order : orders_) {
+      if (order.job != 0 && order.artist() == artist)
+        microseconds += info(order).counters().busy_microseconds();
+    }
+    return 1e-6 * static_cast<double>(microseconds) / (kThreads * scenario_.workers);
+  }
+};
+
+// The bound is that of the simulator's own check of the shares.
+TEST_F(LongPathsBesideAFlood, GetTheirArtistsShare) {
+  const ToyScene& scene = toy_scenes().front();
+  for (int flood = 0; flood < 20; ++flood) place(draw("ann", scene, 12, 8, is_plain));
+  constexpr double kMostAhead = 2 * FairShare::kHorizon;
+  double ahead = 0;
+  for (int frames = 0; frames < 8 && ahead <= kMostAhead; ++frames) {
+    Order& small = draw("bob", scene, 1, 1, has_long_paths);
+    const Artist& bob = place(small);
+    ASSERT_TRUE(run_until([&] { return bob.is_satisfied(); }, 10min));
+    EXPECT_EQ(info(small).state(), pb::JobInfo::DONE);
+    ahead = work_had_by("ann") - 2 * work_had_by("bob");
+  }
+  testing::known_bug("resting-job-loses-its-share", ahead <= kMostAhead,
+                     fmt::format("the flood had {:.0f} s of the farm too much", ahead));
+}
+
+class TinyWorkers : public SlowFrames {
+ protected:
+  TinyWorkers() : SlowFrames(chosen(), 3) {}
+
+  static Scenario chosen() {
+    Scenario tiny = farm_of(6, 150ms);
+    tiny.memory = kMegabyte / 2;
+    return tiny;
+  }
+  // All start again, so that none has kept the hits of an earlier frame.
+  void leave_one_thread_to(size_t weakest) {
+    for (size_t index = 0; index < scenario_.workers; ++index)
+      set_threads(worker(index), index == weakest ? 1 : 3);
+    run_for(5s);
+  }
+};
+
+TEST_F(TinyWorkers, DoNotGoAtThePaceOfOneThreadThatServesAHotRegion) {
+  constexpr double kMostSlowdown = 1.25;
+  Order& first = draw("ann", toy_scenes().front(), 12, 2, is_narrow);
+  const Duration usual = time_taken(first);
+  double slowdown = 0;
+  for (size_t weakest = 0; weakest < scenario_.workers && slowdown <= kMostSlowdown; ++weakest) {
+    leave_one_thread_to(weakest);
+    slowdown = seconds(time_taken(repeat(first))) / seconds(usual);
+  }
+  testing::known_bug("tiny-workers-outlast-the-simulator", slowdown <= kMostSlowdown,
+                     fmt::format("with 16 threads of 18, it took {:.2f} times as long", slowdown));
+}
+
+class ConstantChurn : public SlowFrames {
+ protected:
+  ConstantChurn() : SlowFrames(chosen(), 1) {}
+
+  static Scenario chosen() {
+    Scenario stored = farm_of(8, 150ms);
+    stored.has_store = true;
+    return stored;
+  }
+  void replace_the_oldest_worker() {
+    farm_.crash(worker(0), Farm::Crash::kKill);
+    farm_.lose(worker(0));
+    set_threads(farm_.add(Machine::Role::kWorker), 1);
+  }
+};
+
+TEST_F(ConstantChurn, AtMostTriplesTheTimeOfAFrame) {
+  const ToyScene& scene = toy_scenes()[2];
+  Order& first = draw("ann", scene, 12, 8, is_wide);
+  const Duration usual = time_taken(first);
+  // No worker is left that has kept the hits of the first frame.
+  for (uint32_t replaced = 0; replaced < scenario_.workers; ++replaced) {
+    replace_the_oldest_worker();
+    run_for(3s);
+  }
+  const Artist& artist = place(repeat(first));
+  for (const Time end = timeline_.now() + 3 * usual;
+       timeline_.now() < end && !finishes(artist, 3s);)
+    replace_the_oldest_worker();
+  testing::known_bug("churn-outruns-repairs", artist.is_satisfied(),
+                     fmt::format("it has {:.0f}% of its samples", 100 * job_.progress()));
+  EXPECT_TRUE(finishes(artist, 10min));
+}
+
+class BusyDisks : public SlowFrames {
+ protected:
+  BusyDisks() : SlowFrames(farm_of(20, 150ms), 2) {}
+
+  void delay_the_disks(Duration delay) {
+    for (Machine* each : farm_.remaining(Machine::Role::kWorker))
+      each->disk.latency.set_delay(delay);
+  }
+};
+
+TEST_F(BusyDisks, HaveLittleTracedTwiceThoughATenthOfTheWorkersAreKilled) {
+  Order& order = draw("ann", toy_scenes().back(), 12, 8, is_wide);
+  const Artist& artist = place(order);
+  ASSERT_TRUE(run_until([&] { return job_.counters().rays() > 0; }, 60s));
+  for (size_t index = 0; index < scenario_.workers; index += 10) restart(worker(index));
+  delay_the_disks(6s);
+  const uint64_t most = order.reference.rays() * 3 / 2;
+  const auto is_wasteful = [&] { return job_.counters().rays() > most; };
+  run_until([&] { return is_wasteful() || job_.state() == pb::JobInfo::DONE; }, 30min);
+  testing::known_bug("busy-disks-repeat-work", !is_wasteful(),
+                     fmt::format("it has cast 1.5 times its rays, and has {:.0f}% of its samples",
+                                 100 * job_.progress()));
+  delay_the_disks({});
+  EXPECT_TRUE(finishes(artist, 10min));
+}
+
+}  // namespace
+}  // namespace ferry::simulator
