@@ -97,6 +97,8 @@ void BackupMaker::review() {
   discarded_.review();
   if (!attempt_ || attempt_->stage == Stage::kEnding) return;
   const Instant now = context_.runtime.now();
+  // A farm that has been replaced refuses the client's next request.
+  if (context_.claim.is_lost()) attempt_->forsaken_at = now;
   if (now >= attempt_->forsaken_at && attempt_->stage != Stage::kInherited)
     return give_up("nobody waits for it");
   if (now < attempt_->next_step) return;
@@ -169,8 +171,7 @@ void BackupMaker::put(const std::string& key, Bytes bytes, const Runtime::Task& 
       return give_up("the store did not take it: " + answer.error);
     attempt_->next_step = context_.runtime.now() + kCostlyPeriod;
   };
-  context_.store.link().put(key, std::make_shared<const Bytes>(std::move(bytes)),
-                            attempt_->lifetime.guard(hear));
+  context_.claim.put(key, std::move(bytes), attempt_->lifetime.guard(hear));
 }
 
 void BackupMaker::finish(const Runtime::Task& done) {

@@ -95,8 +95,10 @@ void StoreClaim::remove(const std::string& key, const ObjectStore::Done& done) {
   if_held(done, [=, this] { store_.link().remove(key, done); });
 }
 
-void StoreClaim::mark(const std::string& key, const ObjectStore::Done& done) {
-  if_held(done, [=, this] { store_.link().put(key, std::make_shared<const Bytes>(), done); });
+void StoreClaim::put(const std::string& key, Bytes bytes, const ObjectStore::Done& done) {
+  if_held(done, [=, this, object = std::make_shared<const Bytes>(std::move(bytes))] {
+    store_.link().put(key, object, done);
+  });
 }
 
 void StoreClaim::if_held(const ObjectStore::Done& fail, const Runtime::Task& act) {

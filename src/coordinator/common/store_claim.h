@@ -34,8 +34,9 @@ class StoreClaim {
   void confirm(const std::function<void(bool is_held)>& done);
   // Like ObjectStore::remove, but it fails unless `confirm` succeeds first.
   void remove(const std::string& key, const ObjectStore::Done& done);
-  // Puts an empty object, on the same condition.
-  void mark(const std::string& key, const ObjectStore::Done& done);
+  // These put an object, or an empty one, on the same condition.
+  void put(const std::string& key, Bytes bytes, const ObjectStore::Done& done);
+  void mark(const std::string& key, const ObjectStore::Done& done) { put(key, {}, done); }
   // Whether a listing from after that time has shown no later claim. If not, it sees to another.
   bool was_held_after(Instant time);
   // Returns a reply that turns a success into a refusal if the farm has been replaced. A farm must
