@@ -10,7 +10,7 @@
 
 **Fix.** A scene that is held by its filter counts as known.
 
-**Test.** None in the suite.
+**Test.** `simulator.Restore.AnIndexThatCannotBeReadStopsNoOtherScene`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Fix.** They are `.ferry-identity` and `.ferry-copies`.
 
-**Test.** None in the suite.
+**Test.** `system.local_farm.UpAndDown`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Fix.** A bit for each frame says whether it is listed. That list takes 0.8 s, and a command line has room for under three times as much.
 
-**Test.** None of its own, since only the time differs.
+**Test.** `cli.FramesOption.FramesThatAreListedAgainCountOnceAndComeInOrder` checks the result. It would pass without the fix, since only the time differs.
 
 **Cost.** 2.5 MB while the list is read.
 

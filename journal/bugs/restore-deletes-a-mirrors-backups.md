@@ -10,7 +10,7 @@
 
 **Fix.** That record is not restored. A farm that is *moved* to such a mirror still has it, and that has not been tried.
 
-**Test.** None in the suite. Since `discarded/` is copied to a mirror too, the mirror no longer lists those backups, so the steps no longer reach the fix.
+**Test.** `simulator.Restore.OneOnAMirrorLeavesTheBackupsThatOnlyTheMirrorHas`.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@
 
 **Fix.** For this purpose they are awaited for `kRecoveryTime`.
 
-**Test.** None in the suite.
+**Test.** `simulator.StoreOutage.AFrameThatOnlyFormerWorkersHadStartsAgainAfterAnUpgrade`.
 
 **Cost.** An image whose only holders come back later than that is traced again.
 

@@ -313,6 +313,31 @@ TEST_F(Restore, OneOnACopyThatLacksAnImageSaysSoAndKeepsTheRest) {
   EXPECT_EQ(new_.status().scenes_size(), 1);
 }
 
+// The mirror has been given neither the deletions nor the tombstone.
+TEST_F(Restore, OneOnAMirrorLeavesTheBackupsThatOnlyTheMirrorHas) {
+  const auto mirrored = bucket_.objects();
+  ASSERT_EQ(old_.ask(Site::backup_change(pb::BackupChange::REMOVE)).message(), "");
+  ASSERT_EQ(old_.ask(Site::backup_change(pb::BackupChange::MAKE, "later")).message(), "");
+  old_.stop(kCoordinator);
+  bucket_.remove(std::string(bucket_.objects().lower_bound("discarded/")->first));
+  ASSERT_EQ(objects_with("discarded/"), 0);
+  for (const auto& [key, bytes] : mirrored) bucket_.put(key, bytes);
+
+  ASSERT_EQ(new_.ask(Site::backup_change(pb::BackupChange::RESTORE, "later")).message(), "");
+  new_.run_for(1min);
+  EXPECT_EQ(new_.list_backups().backups_size(), 2);
+  EXPECT_EQ(objects_with("/pins/"), 2);
+}
+
+TEST_F(Restore, AnIndexThatCannotBeReadStopsNoOtherScene) {
+  old_.stop(kCoordinator);
+  new_.gate = [&](auto&, std::string_view verb, const std::string& key) {
+    return verb == "get" && has(key, city_.index->id().hex()) ? Fate::kFails : Fate::kPasses;
+  };
+  restore_until([&] { return new_etcd_has("restored"); });
+  EXPECT_TRUE(new_.renders(docks_));
+}
+
 TEST_F(Restore, TheWorkersAreBackWhenItEnds) {
   old_.stop(kCoordinator);
   ASSERT_EQ(new_.restore(), "");

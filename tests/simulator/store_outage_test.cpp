@@ -51,6 +51,28 @@ TEST_F(StoreOutage, TheNextTrySparesAFrameThatHasAllItsSamples) {
   EXPECT_EQ(info(first).next_try(), second);
 }
 
+TEST_F(StoreOutage, AFrameThatOnlyFormerWorkersHadStartsAgainAfterAnUpgrade) {
+  bucket_.is_down = true;
+  const uint32_t job = trace(another_of(orders_[0]));
+  run_for(5s);
+  restart_coordinators([&] {
+    std::map<std::string, std::string> records = farm_.etcd.entries();
+    for (auto& [key, value] : records) {
+      pb::JobRecord record;
+      if (!key.starts_with("/ferry/data/jobs/") || !record.ParseFromString(value)) continue;
+      record.set_kernel(record.kernel() + 1);
+      value = record.SerializeAsString();
+    }
+    farm_.etcd.go_back_to(records);
+  });
+  ASSERT_EQ(info(job).restarted_as(), 0);
+  scale_to(2);
+  bucket_.is_down = false;
+  run_for(kRecoveryTime + 30s);
+  ASSERT_NE(info(job).restarted_as(), 0) << info(job).reason();
+  EXPECT_TRUE(ends_well(info(job).restarted_as()));
+}
+
 TEST_F(StoreOutage, ANewLeaderTakesASkyThatAKeptJobHasAndRefinesItsFrames) {
   finish_one_with_a_sky();
   restart_coordinators([&] { bucket_.is_down = true; });

@@ -220,6 +220,7 @@ class UpAndDown(LocalFarmTest):
     def test_a_users_own_files_in_the_folder_stay_whole(self):
         long_log = "a line\n" * 700_000
         own = {"farm/lock": "held by ann", "farm/logs/lock": "too", "farm/logs/fluid.log": long_log}
+        own |= {"farm/identity": "ann's badge", "farm/copies": "of her notes"}
         for name, text in own.items():
             self.write(name, text)
         log = pathlib.Path(self.up("--workers", 1)["processes"][-1]["log"])
