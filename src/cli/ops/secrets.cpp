@@ -70,9 +70,11 @@ bool Secrets::is_whole() const {
   return std::ranges::all_of(files, [](const fs::path& file) { return fs::exists(file); });
 }
 
+std::string Secrets::authority() const { return read_text(authority_file()); }
+
 FarmAddress Secrets::admit(const pb::Caller& bearer,
                            const std::vector<std::string>& coordinators) const {
-  FarmAddress farm{coordinators, read_text(authority_file())};
+  FarmAddress farm{coordinators, authority()};
   farm.tls();  // Throws now, so that no token is issued for an unusable farm file.
   farm.token = tokens().issue(bearer);
   return farm;

@@ -22,6 +22,7 @@ class Secrets {
   // Issues a token, for the farm at those URLs.
   FarmAddress admit(const pb::Caller& bearer, const std::vector<std::string>& coordinators) const;
 
+  std::string authority() const;  // Its certificate, in PEM.
   Bits256 farm_key() const;
   Tls tls() const;
   // The same, for a server that others know by that name.

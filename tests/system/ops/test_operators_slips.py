@@ -72,6 +72,18 @@ class SharedFolder(FarmTest):
         self.assertEqual([file for file in files if not file.exists()], [])
 
 
+class LostRecord(FarmTest):
+    def test_a_folder_that_lacks_its_farm_file_is_refused_until_that_is_back(self):
+        farm = self.start_farm(1)
+        farm.down()
+        aside = farm.file.rename(self.folder / "aside")
+        refusal = self.ferry("farm", "up", "--dir", farm.folder, "--workers", 1, expect=2)
+        self.assertIn("put that back", refusal.stderr)
+        self.assertFalse(farm.file.exists())
+        aside.rename(farm.file)
+        farm.up()
+
+
 class SecureLocalFarm(FarmTest):
     def test_a_new_token_does_not_replace_its_record(self):
         farm = self.start_farm(1, secure=True)
@@ -90,6 +102,8 @@ class SecureLocalFarm(FarmTest):
         self.assertEqual(farm.up().record["token"], token)
         shutil.rmtree(farm.folder / "secrets")
         self.assertNotEqual(farm.up().record["token"], token)
+        (farm.folder / "secrets/ca.pem").unlink()
+        farm.up()
         self.ferry("status")
 
 

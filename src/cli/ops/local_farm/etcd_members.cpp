@@ -32,7 +32,7 @@ void prepare_etcd(const FarmRecord& farm) {
     if (end.is_empty()) empty.push_back(process);
     has_elected |= end.term > 1;
   }
-  if (!has_elected && !fs::exists(formed_mark(farm))) {
+  if (!has_elected && !has_etcd_formed(farm)) {
     // A founding that was cut short begins again, since only all three can agree on a new token.
     for (const FarmProcess& process : farm.processes) {
       if (process.role != "etcd" || empty.empty()) continue;
@@ -56,6 +56,8 @@ std::optional<Holdup> find_etcd_holdup(const FarmRecord& farm) {
   }
   return std::nullopt;
 }
+
+bool has_etcd_formed(const FarmRecord& farm) { return fs::exists(formed_mark(farm)); }
 
 void note_etcd_formed(const FarmRecord& farm) { write_file_atomically(formed_mark(farm), {}); }
 

@@ -14,5 +14,6 @@ std::optional<Holdup> find_etcd_holdup(const FarmRecord& farm);
 
 // From then on, a member without data has lost it, and is not just starting for the first time.
 void note_etcd_formed(const FarmRecord& farm);
+bool has_etcd_formed(const FarmRecord& farm);
 
 }  // namespace ferry

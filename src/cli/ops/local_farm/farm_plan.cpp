@@ -100,6 +100,7 @@ void secure(FarmRecord& farm) {
   // Whoever renews the certificate cannot be expected to know the address that was drawn for etcd.
   if (farm.address.token.empty() || !secrets.is_whole() || !secrets.tls().certifies(etcd_host))
     secrets.make({"localhost", etcd_host});
+  farm.address.authority = secrets.authority();
   if (secrets.tokens().bearer_of(farm.address.token)) return;
   pb::Caller owner;
   owner.set_name("operator");

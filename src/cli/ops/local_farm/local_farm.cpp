@@ -255,6 +255,12 @@ FarmRecord start_local_farm(const fs::path& folder, const FarmChanges& changes) 
   const fs::path dir = fs::canonical(folder);
   const File lock = lock_farm(dir);
   FarmRecord farm = FarmRecord::read(dir).value_or(FarmRecord{dir});
+  if (farm.processes.empty() && has_etcd_formed(farm)) {
+    throw BadInput(
+        "{} has a farm's data, but not its farm.json, which has etcd's address; put that back, or "
+        "use another folder",
+        dir.string());
+  }
   if (farm.processes.empty())
     write_file_atomically(dir / kIdentityFile, bytes_of(to_hex(draw_secret())));
   farm.settings = changed(farm.settings, changes);
