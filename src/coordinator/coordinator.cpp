@@ -129,6 +129,10 @@ void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
   leader_->handle(request, reply);
 }
 
+void Coordinator::read_probe(std::function<void(std::string_view)> done) {
+  store_->read_probe(std::move(done));
+}
+
 pb::ApiResponse Coordinator::describe_self() const {
   pb::ApiResponse response;
   pb::CoordinatorInfo& info = *response.mutable_coordinator();

@@ -31,6 +31,8 @@ class Coordinator {
 
   // Call it on the loop. It answers exactly once, perhaps before it returns, and within 30 seconds.
   void handle(pb::ApiRequest request, Reply::Answer answer);
+  // As StoreTrial::read_probe does. Call it on the loop.
+  void read_probe(std::function<void(std::string_view)> done);
 
  private:
   void hear_orphan(const Address& worker, const pb::Heartbeat& heartbeat);

@@ -1,5 +1,6 @@
 #include <malloc.h>
 
+#include "base/hash.h"
 #include "cli/commands/commands.h"
 #include "cli/ops/etcd/member_watch.h"
 #include "cli/ops/log_rotation.h"
@@ -127,6 +128,14 @@ Reply::Answer with_health_of_secrets(Reply::Answer answer, const Bits256& key,
   };
 }
 
+Reply::Answer with_probe(Reply::Answer answer, std::string_view probe) {
+  if (probe.empty()) return answer;
+  return [answer = std::move(answer), hash = hash_text(probe)](pb::ApiResponse response) {
+    response.mutable_coordinator()->set_store_probe(fmt::format("{:016x}", hash));
+    answer(std::move(response));
+  };
+}
+
 void run_coordinator(const CoordinatorCommand& command) {
   keep_chunks_in_the_heap();
   const NodeOptions& node = command.node;
@@ -192,7 +201,12 @@ void run_coordinator(const CoordinatorCommand& command) {
     // The doctor asks this, and a rolling restart goes by its word.
     if (security) answer = with_health_of_secrets(std::move(answer), *key, *security->tokens);
     answer = gateway.with_its_trouble(std::move(answer));
-    watch.refresh([handle_on_loop, request, answer] { handle_on_loop(request, answer); });
+    const auto describe = [handle_on_loop, request, answer](std::string_view probe) {
+      handle_on_loop(request, with_probe(answer, probe));
+    };
+    watch.refresh([&runtime, &coordinator, describe] {
+      runtime.post([&coordinator, describe] { coordinator.read_probe(describe); });
+    });
   };
   if (security) {
     security->doubt = [&](const pb::ApiRequest& request) {

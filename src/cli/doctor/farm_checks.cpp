@@ -133,6 +133,12 @@ bool have_other_tokens(const pb::CoordinatorInfo& one, const pb::CoordinatorInfo
          one.tokens_fingerprint() != other.tokens_fingerprint();
 }
 
+// A copy of a store has the marker too, but not what the leader goes on writing.
+bool find_other_probes(const pb::CoordinatorInfo& one, const pb::CoordinatorInfo& other) {
+  return !one.store_probe().empty() && !other.store_probe().empty() &&
+         one.store_probe() != other.store_probe();
+}
+
 // An election must change nothing but who leads. A coordinator of an earlier release states none of
 // these.
 void check_agreement(const pb::CoordinatorInfo& standby, const pb::CoordinatorInfo& leader,
@@ -149,6 +155,11 @@ void check_agreement(const pb::CoordinatorInfo& standby, const pb::CoordinatorIn
                      fmt::format("{} has the --store {}, and the farm's is {}", standby.name(),
                                  standby.store(), store),
                      "Give every coordinator the same, and restart those that had another");
+  } else if (find_other_probes(standby, leader)) {
+    findings.problem(
+        "store",
+        fmt::format("{} and {} have different copies of it", standby.name(), leader.name()),
+        "Give every node the same mount or AWS_ENDPOINT_URL, and restart those that had another");
   }
   if (standby.copies() != 0 && leader.copies() != 0 && standby.copies() != leader.copies()) {
     findings.warning("coordinators",
@@ -462,12 +473,23 @@ std::vector<Visit> visit_each(const FarmAddress& farm) {
   return visits;
 }
 
-bool do_tokens_differ(const std::vector<Visit>& visits) {
+bool do_any_differ(const std::vector<Visit>& visits) {
   return std::ranges::any_of(visits, [&](const Visit& one) {
     return std::ranges::any_of(visits, [&](const Visit& other) {
-      return one.info && other.info && have_other_tokens(*one.info, *other.info);
+      return one.info && other.info &&
+             (have_other_tokens(*one.info, *other.info) ||
+              find_other_probes(*one.info, *other.info));
     });
   });
+}
+
+// The probe may be rewritten between two visits, so only those compare that two rounds have found.
+void keep_lasting_probes(std::vector<Visit>& visits, const std::vector<Visit>& before) {
+  for (size_t i = 0; i < visits.size(); ++i) {
+    std::optional<pb::CoordinatorInfo>& info = visits[i].info;
+    if (info && (!before[i].info || before[i].info->store_probe() != info->store_probe()))
+      info->clear_store_probe();
+  }
 }
 
 }  // namespace
@@ -475,10 +497,15 @@ bool do_tokens_differ(const std::vector<Visit>& visits) {
 // A revocation takes a moment to reach them all, and so does a copy of the file.
 std::vector<Visit> visit_coordinators(const FarmAddress& farm) {
   const auto deadline = FarmClient::Clock::now() + 2 * kSettlingTime;
-  for (;; std::this_thread::sleep_for(kVisitGap)) {
-    std::vector<Visit> visits = visit_each(farm);
-    if (!do_tokens_differ(visits) || FarmClient::Clock::now() > deadline) return visits;
+  std::vector<Visit> visits = visit_each(farm);
+  while (do_any_differ(visits)) {
+    std::this_thread::sleep_for(kVisitGap);
+    const std::vector<Visit> before = std::exchange(visits, visit_each(farm));
+    if (FarmClient::Clock::now() <= deadline) continue;
+    keep_lasting_probes(visits, before);
+    break;
   }
+  return visits;
 }
 
 Findings check_farm(const std::vector<Visit>& visits) {

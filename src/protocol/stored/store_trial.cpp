@@ -154,6 +154,16 @@ std::string StoreTrial::trouble() const {
   return {};
 }
 
+void StoreTrial::read_probe(std::function<void(std::string_view)> done) {
+  if (!link_.is_open() || !trouble().empty()) return done({});
+  const auto end = [waiting = std::make_shared<decltype(done)>(std::move(done))](
+                       const ObjectStore::Answer& probe) {
+    if (*waiting) std::exchange(*waiting, nullptr)(probe.ok() ? text_of(probe.bytes) : "");
+  };
+  link_.get(keys_.probe(), std::nullopt, end);
+  runtime_.after(kReviewPeriod, [end] { end({}); });
+}
+
 bool StoreTrial::has_just_passed() {
   is_in_doubt_ = true;
   return !link_.is_open() || (runtime_.now() < proven_until_ && trouble().empty());

@@ -26,6 +26,9 @@ class StoreTrial {
   std::string trouble() const;
   // Whether a trial with a write has just passed, or there is no store. Asking brings on another.
   bool has_just_passed();
+  // Calls back once, within a second, with the leader's probe as this node finds it, or with an
+  // empty string.
+  void read_probe(std::function<void(std::string_view)> done);
 
  private:
   class Watched;

@@ -3,6 +3,7 @@
 import re
 import shutil
 import socket
+import subprocess
 import time
 
 from gates import Gate, GatedTest
@@ -59,6 +60,27 @@ class Findings(GatedTest):
             wait_until(lambda complaint=complaint: re.search(complaint, report()), complaint)
         self.ferry("token", "revoke", "ann", "--secrets", secrets)
         wait_until(lambda: "other tokens" not in report(), "a revoked token to make no difference")
+
+    def test_a_standby_has_a_former_copy_of_the_store(self):
+        own_mounts = ["unshare", "--map-root-user", "--mount"]
+        if subprocess.run([*own_mounts, "true"], check=False).returncode != 0:
+            self.skipTest("this user may not make mount namespaces")
+        store, former = self.folder / "store", self.folder / "former"
+        self.start_farm(1, store=store)
+        wait_until(lambda: any(store.glob("*/probe")), "a probe")
+        self.farm.down()
+        shutil.copytree(store, former)
+        standby = self.farm.up().processes("coordinator")[1]
+        self.farm.kill(standby)
+        self.farm.leader()
+        mount = ["sh", "-c", 'mount --bind "$1" "$2" && shift 2 && exec "$@"', "sh", former, store]
+        with subprocess.Popen([*own_mounts, *mount, *standby["command"]], stderr=subprocess.DEVNULL) as stray:
+            try:
+                wait_until(lambda: "different copies" in self.ferry("doctor", "farm", expect=None).stdout, "a complaint")
+            finally:
+                stray.kill()
+        self.farm.restart(standby)
+        wait_until(lambda: self.ferry("doctor", "farm", expect=None).returncode == 0, "health")
 
     def test_a_coordinator_cannot_start(self):
         standby = self.start_farm(1).processes("coordinator")[1]
