@@ -8,7 +8,7 @@
 
 **Cause.** The catalog was listed only at an election, hourly, or on request.
 
-**Fix.** The leader reads its probe back before it writes the next. If that is older, or could not be read, the store counts as no copy, and nothing is collected, until a new listing has ended. A first fix listed after every outage that the leader saw. It missed a failover of 3 s, and added to the load of a store that was only busy. A drain within 10 s of such a failover can still trust the store.
+**Fix.** The leader reads its probe back before it writes the next. If that is older, or could not be read, the store counts as no copy, and nothing is collected, until a new listing has ended. A first fix listed after every outage that the leader saw. It missed a failover of 3 s, and added to the load of a store that was only busy. A drain now [lists the store for itself](drain-trusts-a-lagging-replica.md).
 
 **Test.** `simulator.StoredMeansStored.AStoreThatComesBackFromAnOutageWithLessIsFilledAgain`.
 

@@ -73,6 +73,10 @@ class StoredFarm : public CalmFarm {
     request.mutable_job()->set_job(job);
     return ask(request).job();
   }
+  bool is_drained(const Machine& machine) {
+    const pb::FarmInfo farm = ask_about_the_farm();
+    return std::ranges::find(farm.workers(), machine.name, &pb::WorkerInfo::name)->drained();
+  }
   // Unlike `info`, it leaves the job closed.
   bool is_listed_as_stored() { return ask_about_the_farm().jobs(0).stored(); }
 

@@ -117,6 +117,21 @@ TEST_F(StoredMeansStored, SoIsOneThatFailsOverToAnOlderCopyUnseen) {
   EXPECT_TRUE(has_all(bucket_, scene_.blobs));
 }
 
+// The replica has the latest probe, so nothing shows that it lags.
+TEST_F(StoredMeansStored, ADrainDoesNotRelyOnWhatAFailoverHasLost) {
+  run_for(30s);
+  for (const char* folder : {"blobs", "images"}) {
+    for (const std::string& key : keys_in(folder)) bucket_.remove(key);
+  }
+  for (int gone = 0; gone < 2; ++gone) {
+    change(worker(0), pb::WorkerChange::DRAIN);
+    ASSERT_TRUE(run_until([&] { return is_drained(worker(0)); }, 1min));
+    farm_.lose(worker(0));
+  }
+  EXPECT_TRUE(has_all(bucket_, scene_.blobs));
+  EXPECT_TRUE(has_image(bucket_, orders_[0]));
+}
+
 TEST_F(StoredMeansStored, ASkyIsNotLostHoweverLongTheStoreCannotBeListed) {
   finish_one_with_a_sky();
   scale_to(0);
@@ -138,6 +153,16 @@ class MovedStore : public StoredFarm {
   void move_to(const std::string& location) {
     farm_.store_location = location;
     for (Machine* machine : farm_.remaining(Machine::Role::kCoordinator)) restart(*machine);
+  }
+
+  // Another leads before it is back. Returns where the farm's store then is.
+  std::string hand_over(Machine& machine, const std::string& location) {
+    farm_.crash(machine, Farm::Crash::kKill);
+    run_for(15s);
+    farm_.store_location = location;
+    farm_.start(machine);
+    run_for(15s);
+    return ask_about_the_farm().store().location();
   }
 
   // The store is gone for good. Each worker leaves in turn, and then the farm gets an empty store.
@@ -196,18 +221,19 @@ TEST_F(MovedStore, WhatAWorkerPutsInAnotherCopyDoesNotCount) {
 
 TEST_F(MovedStore, AMoveEndsOnceNoCoordinatorHasTheNewLocation) {
   const std::vector<Machine*> both = farm_.remaining(Machine::Role::kCoordinator);
-  const auto hand_over = [&](Machine& machine, const std::string& location) {
-    farm_.crash(machine, Farm::Crash::kKill);
-    run_for(15s);
-    farm_.store_location = location;
-    farm_.start(machine);
-    run_for(15s);
-    return ask_about_the_farm().store().location();
-  };
   ASSERT_EQ(hand_over(*both[0], "moved"), "bucket");
   ASSERT_EQ(hand_over(*both[1], "bucket"), "moved");
   ASSERT_EQ(hand_over(*both[0], "moved"), "moved");
   EXPECT_EQ(hand_over(*both[0], "bucket"), "bucket");
+}
+
+TEST_F(MovedStore, ACoordinatorThatHadTheNewLocationOnlyBeforeTheMoveIsOverlooked) {
+  const std::vector<Machine*> both = farm_.remaining(Machine::Role::kCoordinator);
+  ASSERT_EQ(hand_over(*both[0], "moved"), "bucket");
+  ASSERT_EQ(hand_over(*both[0], "bucket"), "bucket");
+  ASSERT_EQ(hand_over(*both[1], "moved"), "bucket");
+  ASSERT_EQ(hand_over(*both[0], "bucket"), "moved");
+  EXPECT_EQ(hand_over(*both[1], "moved"), "moved");
 }
 
 TEST_F(MovedStore, AnEmptyOneIsGivenEverything) {
@@ -257,11 +283,7 @@ TEST_F(MovedStore, ABlobThatIsStillBeingCopiedIsNotDeleted) {
 TEST_F(MovedStore, DrainsDoNotRelyOnAStoreThatIsGone) {
   expect_to_outlast([&](Machine& machine) {
     change(machine, pb::WorkerChange::DRAIN);
-    const auto is_drained = [&] {
-      const pb::FarmInfo farm = ask_about_the_farm();
-      return std::ranges::find(farm.workers(), machine.name, &pb::WorkerInfo::name)->drained();
-    };
-    ASSERT_TRUE(run_until(is_drained, 1min));
+    ASSERT_TRUE(run_until([&] { return is_drained(machine); }, 1min));
     farm_.lose(machine);
   });
 }

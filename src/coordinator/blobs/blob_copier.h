@@ -28,6 +28,7 @@ class BlobCopier {
   // How many needed blobs a leaving worker has that would be short of copies without it. It returns
   // nothing until they have been counted.
   std::optional<size_t> count_relying_on(WorkerNumber worker) const;
+  void count_again(WorkerNumber worker) { counts_.erase(worker); }
 
  private:
   struct Transfer {

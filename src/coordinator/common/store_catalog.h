@@ -44,9 +44,11 @@ class StoreCatalog {
   bool are_images_listed() const { return images_listed_ > 0; }
   // A store may come back from an outage with older contents, as from a replica.
   void note_outage() { last_outage_ = begin_look(); }
-  bool is_unseen_since_an_outage() const {
-    return min(blobs_listed_, images_listed_) < last_outage_;
-  }
+  bool is_unseen_since_an_outage() const { return !is_listed_since(last_outage_); }
+  // Has it listed at once, though nothing seems to be missing.
+  Look demand_a_listing() { return last_demand_ = begin_look(); }
+  bool is_owed_a_listing() const { return !is_listed_since(max(last_outage_, last_demand_)); }
+  bool is_listed_since(Look look) const { return min(blobs_listed_, images_listed_) >= look; }
   // Whether it has a copy that is in no doubt, and that the last listing did not lack.
   bool has(const BlobId& id) const;
   // Whether the workers may do without their copies.
@@ -123,6 +125,7 @@ class StoreCatalog {
   Look blobs_listed_ = 0;
   Look images_listed_ = 0;
   Look last_outage_ = 0;
+  Look last_demand_ = 0;
   Instant last_want_;
   Instant last_headway_ = runtime_.now();
 };

@@ -32,7 +32,10 @@ void Drainer::apply(const pb::WorkerChange& change, WorkerNumber worker) {
   }
   if (forgets && membership_.seems_to_run(worker))
     throw RefusedForNow("{} is running; drain it and stop it first", record.name());
-  if (drains && !record.draining() && membership_.is_up(worker)) check_can_drain(worker);
+  if (drains && !record.draining() && membership_.is_up(worker)) {
+    check_can_drain(worker);
+    if (context_.farm.store_is_marked()) looks_[worker] = {context_.store.demand_a_listing()};
+  }
   if (forgets) {
     membership_.forget(worker);
   } else {
@@ -107,9 +110,23 @@ void Drainer::review() {
   last_review_ = now;
   const auto drains = [&](WorkerNumber one) { return membership_[one].is_unwanted(); };
   membership_.set_needs_the_draining(job_that_needs(drains) != nullptr);
+  review_looks();
   for (const WorkerNumber worker : membership_.leaving())
     membership_.set_needed_for(worker, need_for(worker));
   forget_one_of_the_dead();
+}
+
+void Drainer::review_looks() {
+  for (auto& [worker, look] : looks_) {
+    if (look.ended_at || !context_.store.is_listed_since(look.look)) continue;
+    look.ended_at = last_review_;
+    blobs_.count_again(worker);
+  }
+  std::erase_if(looks_, [&](const auto& entry) {
+    const std::optional<Instant>& ended_at = entry.second.ended_at;
+    return !membership_[entry.first].record.draining() ||
+           (ended_at && last_review_ - *ended_at >= kReportDelay);
+  });
 }
 
 // A farm that knows only two workers, or one domain, would settle for fewer copies. Any worker may
@@ -151,6 +168,8 @@ std::string Drainer::need_for(WorkerNumber worker) {
   if (records_.relies_on(worker))
     return "its copies of the farm's records are still to be handed over";
   if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";
+  if (looks_.contains(worker) && !context_.store.is_out_of_reach && !membership_[worker].has_notice)
+    return "the store is being listed";
   // Reports leave out the jobs' shots and the blobs of incomplete regions.
   const std::optional<size_t> blobs = blobs_.count_relying_on(worker);
   if (!blobs) return "its copies are being counted";

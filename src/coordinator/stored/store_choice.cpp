@@ -66,12 +66,19 @@ void OverlookedLeader::read_soon() {
   }));
 }
 
-void leave_store(const std::string& location, const Election::Entries& entries,
-                 Election& election) {
-  const std::string prefix = prefix_of(location);
+void leave_store(const std::string& former, const std::string& present,
+                 const Election::Entries& entries, Election& election) {
+  const std::string left = prefix_of(former);
+  const std::string entered = prefix_of(present);
+  const auto has_present = [&](const std::string& coordinator) {
+    const auto latest = entries.find(latest_key(coordinator));
+    return latest != entries.end() && latest->second == present;
+  };
   std::vector<std::string> given;
-  for (const auto& entry : entries) {
-    if (entry.first.starts_with(prefix)) given.push_back(entry.first);
+  for (const auto& [key, value] : entries) {
+    if (key.starts_with(left) ||
+        (key.starts_with(entered) && !has_present(key.substr(entered.size()))))
+      given.push_back(key);
   }
   election.confirm([given, &election] {
     for (const std::string& key : given) election.write({{key, std::nullopt}}, [] {});

@@ -38,8 +38,9 @@ class OverlookedLeader {
   Lifetime lifetime_;
 };
 
-// Forgets who was given a location, once the move away from it, which this callback writes, is
-// made.
-void leave_store(const std::string& location, const Election::Entries& entries, Election& election);
+// Forgets who was given the former location, and who was given the present one but no longer has
+// it, once the move, which this callback writes, is made.
+void leave_store(const std::string& former, const std::string& present,
+                 const Election::Entries& entries, Election& election);
 
 }  // namespace ferry

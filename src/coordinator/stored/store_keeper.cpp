@@ -22,7 +22,7 @@ StoreKeeper::StoreKeeper(LeaderContext& context, const Membership& membership,
       probe_(context, entries) {
   for (const auto& farm : parse_records<pb::FarmRecord>(entries, FarmState::kKey)) {
     if (farm.store().empty() || farm.store() == context.farm.store()) continue;
-    leave_store(farm.store(), entries, context.election);
+    leave_store(farm.store(), context.farm.store(), entries, context.election);
     probe_.note_move();
   }
   if (context.store.exists()) mark();
