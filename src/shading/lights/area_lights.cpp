@@ -412,7 +412,10 @@ AreaLightSurface AreaLights::surface_at_rest(const Receiver& from, Vec3f directi
       surface.point.clearance += shape.anchor_margin * kFineness;
     }
     if (!finish.two_sided && !(dot(surface.point.normal, direction) < 0)) return surface;
-    surface.emission = {finish.radiance, shape.pdf(near, direction, hit.distance)};
+    const float shape_pdf = shape.pdf(near, direction, hit.distance);
+    // Within its slack lies its own surface, which it would otherwise light from just above.
+    if (finish.slack > 0 && shape_pdf == 0) return surface;
+    surface.emission = {finish.radiance, shape_pdf};
     if (finish.pattern == kNone) return surface;
     const AreaPattern& pattern = patterns_[finish.pattern];
     const std::optional<LightPose> beam = beam_of(hit.emitter, hit.time);

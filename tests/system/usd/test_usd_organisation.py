@@ -266,6 +266,15 @@ class MeshLights(OrganisationTest):
             with self.subTest(way):
                 self.assert_group_changes_nothing(sign, [wall(), surface("look"), *prims], some_shutter(self.draw))
 
+    def test_a_tumbling_sheet_does_not_light_its_own_surface(self):
+        def sign(*group):
+            corners = [(0, 0, 0), (2, 0, 0), (2, 2, 0), (0, 2, 0)]
+            glow = "float inputs:intensity = 4\nuniform bool doubleSided = 1"
+            return mesh("sign", corners, [0, 1, 2, 3], bound("/look"), glow, *group, schemas=["MeshLightAPI"])
+
+        turn = posed(translate=(3, 1, 0), rotateZ={1: 0, 2: 10}, rotateY={1: 0, 2: 25}, rotateX={1: 0, 2: 20})
+        self.assert_group_changes_nothing(sign, [surface("look"), copy_of("/asset", turn)], (0, 1))
+
 
 class WideNests(OrganisationTest):
     def grove(self, east, turn):
