@@ -69,6 +69,47 @@ class Layers(MaterialTest):
         self.assertEqual(image["A"].max(), 0)
 
 
+class Releases(MaterialTest):
+    NOTE = 'custom string userProperties:blender:data_name = "Data"'
+
+    def labelled(self, text):
+        """From 5.2 on, each light and material names the space that Blender worked in."""
+        label = f'(\nappend apiSchemas = ["ColorSpaceAPI"]\n) {{\nuniform token colorSpace:name = "lin_rec709_scene"\n{self.NOTE}'
+        return text.replace("(\n\n) {", label, 1)
+
+    def test_a_lights_working_space_is_not_that_of_its_8_bit_image(self):
+        self.image("sky.png", [[(128, 128, 128)]])
+        dome = self.labelled(prim("DomeLight", "sky", "asset inputs:texture:file = @sky.png@"))
+        for text, expected in (dome, 0.216), (dome.replace(self.NOTE, ""), 0.502):
+            self.assertAlmostEqual(self.render(self.stage(square("aside", 20), text)).rgb.mean(), expected, 2)
+
+    def test_subsurface_has_its_stated_radius_from_5_2_on(self):
+        skin = material("m0", OPEN_PBR, "float subsurface_weight = 1", "float subsurface_radius = 0.5")
+
+        def identity(look, doc):
+            return self.info(self.stage(look, square("s", 0, 0, bound("/m0")), metadata=f'doc = "{doc}"'))["id"]
+
+        older, newer = identity(skin, "Blender v5.1.2"), identity(skin, "Blender v5.2.0")
+        self.assertNotEqual(older, newer)
+        self.assertEqual(identity(skin.replace("= 0.5", f"= {0.5 / (4 * numpy.pi)}"), "Blender v5.2.0"), older)
+        self.assertEqual(identity(self.labelled(skin), "Flattened"), newer)
+        self.assertEqual(identity(skin.replace(") {", ") {\n" + self.NOTE, 1), "Flattened"), older)
+
+    def test_a_set_of_uv_is_found_by_the_name_that_it_had_in_blender(self):
+        self.image("map.png", QUARTERS)
+        second = 'texCoord2f[] primvars:Second_Map = [(0, 0), (0, 1), (1, 1), (1, 0)] (interpolation = "vertex")'
+
+        def stage(name, metadata=BLENDER):
+            reader = shader("uv", "ND_geompropvalue_vector2", f'string geomprop = "{name}"')
+            image = shader("map", "ND_image_color3", "asset file = @map.png@", "float2 texcoord <- uv.out")
+            look = material("m0", "ND_surface_unlit", "color3f emission_color <- map.out", nodes=[reader, image])
+            return self.stage(look, square("s", 0, 0, bound("/m0"), second, size=4), metadata=metadata)
+
+        for in_blender, exported in ("UVMap", "st"), ("Second Map", "Second_Map"):
+            numpy.testing.assert_array_equal(self.emission(stage(in_blender)), self.emission(stage(exported)))
+            self.assertIn("lacks the texture coordinates", self.ferry("info", stage(in_blender, ""), expect=2).stderr)
+
+
 class Rotations(MaterialTest):
     def turned(self, number, first, turns, last=None):
         """Blender's network for one of its nodes, whose name only the last shader has. It looks up a quarter of

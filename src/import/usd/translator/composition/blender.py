@@ -8,6 +8,10 @@ from pxr import Sdf, Usd, UsdGeom, UsdShade
 
 # What it notes on each light and material, with a version that does so.
 MARKS = {"userProperties:blender:data_name": (4, 4), "userProperties:blenderName:data": (4, 2)}
+# It also labels each with the space that it worked in, from this version on.
+WITH_LABELS = (5, 2)
+WITH_OPEN_PBR_SUBSURFACE = (5, 2)
+UV_MAP = "UVMap"  # It exports this as st, and does not always tell the material.
 UNITS = (1000, 0.01, 0.001, 0.0254, 0.3048, 0.9144)  # Those that its exporter offers beside the metre.
 
 
@@ -21,6 +25,16 @@ def blender_export_of(prim):
     """The export that defines a prim, or None. Other layers may override it, or bring it into their stage."""
     layers = (spec.layer for spec in prim.GetPrimStack() if spec.specifier == Sdf.SpecifierDef)
     return next(filter(None, map(_as_export, layers)), None) or _as_flattened_export(prim)
+
+
+def has_older_subsurface(prim: Usd.Prim) -> bool:
+    export = blender_export_of(prim)
+    return bool(export and export.version < WITH_OPEN_PBR_SUBSURFACE)
+
+
+def exported_name(name: str) -> str:
+    """Of a primvar. MaterialX networks keep the one that it had in Blender."""
+    return re.sub(r"^(?=\d)|[^\w:]", "_", name)
 
 
 def meters_per_unit_as_placed(prim, export, time):
@@ -45,6 +59,8 @@ def _as_flattened_export(prim: Usd.Prim) -> BlenderExport | None:
         marked = marked.GetParent()
     if not (version := next((version for name, version in MARKS.items() if marked.HasAttribute(name)), None)):
         return None
+    if marked.HasAPI(Usd.ColorSpaceAPI):
+        version = WITH_LABELS
     root = _marked_root(prim)
     scale = root and abs(UsdGeom.Xformable(root).GetLocalTransformation().GetDeterminant3()) ** (1 / 3)
     declared = UsdGeom.GetStageMetersPerUnit(prim.GetStage())

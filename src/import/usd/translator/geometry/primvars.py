@@ -6,6 +6,7 @@ import dataclasses
 import numpy
 from pxr import Sdf, Usd, UsdGeom
 
+from composition.blender import UV_MAP, blender_export_of
 from shading.color_spaces import space_of, to_rec709
 from shading.library.geometry import DEFAULT_UV
 from shading.values import lanes
@@ -133,6 +134,8 @@ class Primvars:
 
     def own_texture_coordinates(self, prim, name, scope):
         """A prim that lacks the primvar of that name gives the first that is meant for textures."""
+        if name == UV_MAP and lacks(prim, name) and not lacks(prim, DEFAULT_UV) and blender_export_of(prim):
+            name = DEFAULT_UV
         primvars = UsdGeom.PrimvarsAPI(prim)
         named = found = self.find(prim, name, scope) if lacks(prim, name) else self.inherited(prim, name)
         for other in primvars.GetPrimvarsWithAuthoredValues() if found is None else ():

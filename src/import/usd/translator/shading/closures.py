@@ -161,7 +161,7 @@ class _Reader:
         if "subsurface" in layers:
             color, radius, anisotropy = (trait("subsurface", name) for name in ("color", "radius", "anisotropy"))
             weight = _ratio(layers["subsurface"].share, opaque)
-            surface |= subsurface(weight, color, radius, anisotropy, self._surface.is_from_blender)
+            surface |= subsurface(weight, color, radius, anisotropy, self._surface)
         if "specular" in layers or "metal" in layers:
             surface["specular_color"] = trait("specular", "color") if "specular" in layers else trait("metal", "edge")
         if "glass" in layers:

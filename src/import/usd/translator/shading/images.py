@@ -4,9 +4,10 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy.typing
-from pxr import Usd
+from pxr import Usd, UsdLux
 
 from composition.assets import locate_image
+from composition.blender import blender_export_of
 from context import Context
 from shading import values
 from shading.color_spaces import (
@@ -93,11 +94,16 @@ def _unnamed_space(context: Context, attribute: Usd.Attribute, header: dict[str,
         # The linear space of a whole asset is that of its numbers, and not of its images of integers.
         owner, name = inherited_space(attribute.GetPrim())
         space = find_space(context, attribute.GetPrim(), name)
-        if space and (header["holds_light"] or space[0] != 1 or owner == attribute.GetPrim()):
+        if space and (header["holds_light"] or space[0] != 1 or (owner == attribute.GetPrim() and not _is_blenders_light(owner))):
             return space
     if stated == USD_AUTO and not header["holds_light"]:
         return (SRGB_CURVE, "rec709") if header["has_byte_colors"] else LINEAR
     return None, "rec709"
+
+
+def _is_blenders_light(prim: Usd.Prim) -> bool:
+    """Each names the space that Blender worked in, whatever its image is in."""
+    return prim.HasAPI(UsdLux.LightAPI) and blender_export_of(prim) is not None
 
 
 def decoded(image: dict[str, Any], space: Space, coordinates: Sequence[Any] = ()) -> Any:

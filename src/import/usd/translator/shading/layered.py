@@ -84,7 +84,7 @@ class LayeredSurface:
         if self._has("subsurface_radius") and self._has("subsurface_radius_scale"):
             radius = multiply(self._read("subsurface_radius"), self._read("subsurface_radius_scale"))
             anisotropy = self._read("subsurface_scatter_anisotropy")
-            self._surface |= subsurface(weight, color, radius, anisotropy, self._shader.is_from_blender)
+            self._surface |= subsurface(weight, color, radius, anisotropy, self._shader)
             return values.ZERO if is_constant(weight, 1) else diffuse
         return mix(diffuse, color, weight)
 

@@ -5,6 +5,7 @@ output's value (values.py).
 """
 
 from composition.assets import FRAME_MARK, locate_image
+from composition.blender import exported_name
 from shading import values
 from shading.color_spaces import LINEAR
 from shading.images import USD_AUTO, decoded, image_space, wraps_of
@@ -83,6 +84,8 @@ def image(shader, _, uv=None, kind=None, wraps=None, default=None):
 def primvar(name_input, default_input):
     def read(shader, _):
         name = str(shader.setting(name_input, ""))
+        if shader.is_from_blender:
+            name = exported_name(name)
         if shader.types[0] in ("float2", "vector2") and name not in shader.network.find_primvar.tabled:
             return texture_coordinates(name or DEFAULT_UV)
         value = shader.network.find_primvar(name) if name else None

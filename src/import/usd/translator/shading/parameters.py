@@ -5,6 +5,7 @@ from typing import Any
 
 import numpy
 
+from composition.blender import has_older_subsurface
 from shading import values
 from shading.values import add, apply, divide, is_constant, multiply, subtract
 
@@ -136,9 +137,9 @@ def absorption(color: Value, depth: float) -> Surface:
     return {"absorption": {"transmission_color": color[:3].clip(0, 1).tolist(), "transmission_depth": depth}}
 
 
-def subsurface(weight: Value, color: Value, radius: Value, anisotropy: Value, is_from_blender: bool) -> Surface:
-    """`radius` is each channel's mean free path. Cycles' is 4 pi times that of the isotropic medium that is similar."""
-    if is_from_blender:
+def subsurface(weight: Value, color: Value, radius: Value, anisotropy: Value, shader: Any) -> Surface:
+    """`radius` is each channel's mean free path. An older Cycles' is 4 pi times that of the isotropic medium that is similar."""
+    if shader.is_from_blender and has_older_subsurface(shader.prim):
         radius = multiply(radius, divide(subtract(1, anisotropy), 4 * numpy.pi))
     if values.is_node(radius) and radius.needs_hit:
         longest = apply("max", values.lane(radius, 0), apply("max", values.lane(radius, 1), values.lane(radius, 2)))
