@@ -183,6 +183,14 @@ TEST_F(PbrtMaterial, NumbersMayBeImages) {
   EXPECT_NEAR(look_up(TextureTarget::kAlpha, {0.75f, 0.75f}).alpha, 0.25f, 0.005f);
 }
 
+TEST_F(PbrtMaterial, AGammaIsOnlyForAFileOfIntegers) {
+  const float half = 0.5f;
+  write("a.pfm", "Pf\n1 1\n-1\n" + std::string(reinterpret_cast<const char*>(&half), sizeof half));
+  parameters(R"(Texture "a" "spectrum" "imagemap" "string filename" "a.pfm"
+      "string encoding" "gamma 2.2" Material "diffuse" "texture reflectance" "a")");
+  EXPECT_EQ(look_up(TextureTarget::kBaseColor, {0.5f, 0.5f}).color.r, half);
+}
+
 TEST_F(PbrtMaterial, ANumberIsAnImagesAlphaUnlessThatIsAllOnes) {
   const auto roughness_of = [&](const std::string& file, const char* encoding = "linear") {
     write("a.image", file);

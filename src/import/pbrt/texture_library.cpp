@@ -53,6 +53,13 @@ std::shared_ptr<const Pattern> read_pattern(AssetKey key, const std::filesystem:
   return std::make_shared<Pattern>(Pattern{source, header.width, header.height});
 }
 
+// A UDIM set goes by its first tile.
+bool holds_light(const std::filesystem::path& path) {
+  const std::filesystem::path file =
+      names_udim_set(path) ? find_udim_tiles(path).begin()->second : path;
+  return probe_image(ByteSource::of_file(file)).holds_light;
+}
+
 Texture raise(const Texture& texture, TextureUse use, float gamma) {
   const auto curve = [gamma](Rgb c, Rgb, Rgb) {
     return Rgb{elementary::pow(c.r, gamma), elementary::pow(c.g, gamma),
@@ -160,7 +167,8 @@ Texture TextureLibrary::image_map(Statement& statement, TextureUse use) {
                            ? parse_number<float>(std::string_view(encoding).substr(6))
                            : std::nullopt;
     if (!gamma) statement.place().fail("unknown encoding \"{}\"", printable(encoding));
-    texture = raise(texture, use, *gamma);
+    if (!texture.pattern || !holds_light(context_.resolve(file_name, statement.place())))
+      texture = raise(texture, use, *gamma);
   }
 
   const UvTransform to_st = mapping(statement);
