@@ -113,7 +113,9 @@ TEST_F(GltfMaterial, GlassIsASheetUnlessItHasAVolume) {
   EXPECT_EQ(solid.thin_walled, 0);
   EXPECT_EQ(solid.transmission_weight, 0.5f);
   EXPECT_EQ(solid.ior, 2);
-  EXPECT_EQ(solid.base_color, (Rgb{1, 0.25f, 0}));
+  EXPECT_EQ(solid.base_color, Rgb::gray(1));
+  EXPECT_EQ(material().extras.metal_color, Rgb::gray(1));
+  EXPECT_EQ(material().extras.glass_color, (Rgb{1, 0.25f, 0}));
 }
 
 TEST_F(GltfMaterial, LayersAndEmissionAreRead) {

@@ -108,9 +108,25 @@ TEST_F(GltfUnread, PointersAnimateNodesMaterialsCamerasAndLights) {
   play("/cameras/0/perspective/yfov", "SCALAR", {1, 2});
   EXPECT_NEAR(imported.shot.camera.fov, 85.94, 0.01);
   gltf["asset"]["generator"] = "Khronos glTF Blender I/O v4.2.0";
-  play("/extensions/KHR_lights_punctual/lights/0/intensity", "SCALAR", {0, 200});
+  // Its keys are watts times 683 for a point, and plain watts for a sun.
+  play("/extensions/KHR_lights_punctual/lights/0/intensity", "SCALAR", {0, 200 * 683});
   EXPECT_FLOAT_EQ(std::get<PointLight>(imported.shot.lights.at(0).source).intensity[0],
-                  100 / 683.0f);
+                  100 / (4 * std::numbers::pi_v<float>));
+  gltf["extensions"]["KHR_lights_punctual"]["lights"][0]["type"] = "directional";
+  play("/extensions/KHR_lights_punctual/lights/0/intensity", "SCALAR", {0, 200});
+  EXPECT_FLOAT_EQ(std::get<DistantLight>(imported.shot.lights.at(0).source).irradiance[0], 100);
+  gltf["asset"].erase("generator");
+  import();
+  EXPECT_FLOAT_EQ(std::get<DistantLight>(imported.shot.lights.at(0).source).irradiance[0], 100);
+  EXPECT_EQ(unsupported, "");
+}
+
+TEST_F(GltfUnread, AnAnimationThatIsLeftOutIsNoReasonToRefuse) {
+  options.shutter = 0.5;
+  play("/nodes/0/translation", "VEC3", {0, 0, 0, 1, 0, 0}, 23.75);
+  gltf["animations"].push_back(json(gltf["animations"][0]));
+  gltf["animations"][1]["samplers"][0]["interpolation"] = "STEP";
+  import();
   EXPECT_EQ(unsupported, "");
 }
 

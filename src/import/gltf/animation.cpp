@@ -192,7 +192,18 @@ Animation::Animation(const Document& document, const ImportOptions& options, War
   // Keys' times are floats, so a frame that was meant to fall on one does so only if rounded too.
   const double seconds = to_float(*options.frame / options.frames_per_second);
   const double exposure = options.shutter.value_or(0) / options.frames_per_second;
+  const auto is_taken = [&](const Json& channel) {
+    Warnings unheard;
+    const std::optional<Target> target = target_of(document, channel["target"], unheard);
+    return target && values_.contains(target->pointer);
+  };
   for (const Json& animation : animations) {
+    if (!values_.empty() && std::ranges::any_of(animation["channels"].elements(), is_taken)) {
+      warnings.warn(
+          animation.place(),
+          "an animation that moves what an earlier one does is left out; --animation chooses one");
+      continue;
+    }
     Values own;
     for (const Json& channel : animation["channels"].elements()) {
       const std::optional<Target> target = target_of(document, channel["target"], warnings);
@@ -211,13 +222,6 @@ Animation::Animation(const Document& document, const ImportOptions& options, War
         warnings.unsupported(Unsupported::kMotion, channel.place(),
                              "a step that is taken while the shutter is open leaves a streak");
       }
-    }
-    if (std::ranges::any_of(own,
-                            [&](const auto& value) { return values_.contains(value.first); })) {
-      warnings.warn(
-          animation.place(),
-          "an animation that moves what an earlier one does is left out; --animation chooses one");
-      continue;
     }
     values_.merge(own);
   }

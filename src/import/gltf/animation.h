@@ -23,6 +23,7 @@ class Animation {
 
   // Of "translation", "rotation", "scale", "weights" or kVisible. Null if that is not animated.
   const std::vector<double>* value(size_t node, std::string_view property) const;
+  bool plays(const std::string& pointer) const { return values_.contains(pointer); }
   // Those of materials, cameras and lights, which the document is to take in place of its own.
   Values looks() const;
   bool hides_nodes() const;

@@ -6,6 +6,7 @@
 #include "base/math/elementary.h"
 #include "import/gltf/vertex_colors.h"
 #include "import/texture.h"
+#include "shading/material/parameter_table.h"
 
 namespace ferry::gltf {
 namespace {
@@ -41,8 +42,8 @@ Textures::Recoding roughness_of(float glossiness) {
 
 class MaterialReader {
  public:
-  MaterialReader(const Json& json, Textures& textures, Warnings& warnings)
-      : json_(json), textures_(textures), warnings_(warnings) {}
+  MaterialReader(const Json& json, double size, Textures& textures, Warnings& warnings)
+      : json_(json), size_(size), textures_(textures), warnings_(warnings) {}
 
   // Only the first two UV sets that are asked for are kept, so the order is that of what shows
   // most.
@@ -79,8 +80,9 @@ class MaterialReader {
                   "vertex colours are ignored, since textures take both UV sets");
       has_vertex_colors = false;
     }
-    if (has_vertex_colors)
-      tint_by_vertices(material, is_unlit ? "emission" : "base_color", !uv_sets_.empty());
+    std::vector<std::string_view> colors = {is_unlit ? "emission" : "base_color"};
+    if (extras_.separate_colors != 0) colors.insert(colors.end(), {"metal_color", "glass_color"});
+    if (has_vertex_colors) tint_by_vertices(material, colors, !uv_sets_.empty());
     return {std::make_shared<const Material>(std::move(material)), uv_sets_, has_vertex_colors,
             !cut_out_};
   }
@@ -265,17 +267,32 @@ class MaterialReader {
           "sheet: right for a window, but a closed shape looks like a bubble. To make it solid, "
           "give it \"thin_walled\": false in a shot's \"materials\"");
     }
-    const double distance = volume["attenuationDistance"].number_or(0);
-    const Rgb attenuation = volume["attenuationColor"].color_or(kWhite);
-    if (thickness <= 0 || distance <= 0 || attenuation == kWhite) return;
+    if (!depends_on_size(json_)) return;
     if (volume["thicknessTexture"])
       unsupported(Unsupported::kMaterials, "glass whose thickness varies is tinted evenly");
     warnings_.warn(
         volume.place(),
         "absorption in a volume is approximated as a tint, for the stated thickness. A shot's "
         "\"transmission_color\" makes it exact");
-    const auto depth = static_cast<float>(min(thickness / distance, 1e6));
-    for (int i = 0; i < 3; ++i) surface_.base_color[i] *= elementary::pow(attenuation[i], depth);
+    const double distance = volume["attenuationDistance"].number();
+    const auto depth = static_cast<float>(min(thickness * size_ / distance, 1e6));
+    const Rgb attenuation = volume["attenuationColor"].color_or(kWhite);
+    const bool is_all_glass = surface_.transmission_weight == 1 && surface_.metalness == 0 &&
+                              !glass["transmissionTexture"];
+    if (!is_all_glass) separate_colors();
+    Rgb& color = is_all_glass ? surface_.base_color : extras_.glass_color;
+    for (int i = 0; i < 3; ++i) color[i] *= elementary::pow(attenuation[i], depth);
+  }
+
+  // Gives the metal and the glass each a copy of the base colour.
+  void separate_colors() {
+    extras_.separate_colors = 1;
+    extras_.metal_color = extras_.glass_color = surface_.base_color;
+    const auto found = std::ranges::find(bindings_, kBaseColor, &TextureBinding::target);
+    if (found == bindings_.end()) return;
+    const TextureBinding texture = *found;
+    for (const std::string_view name : {"metal_color", "glass_color"})
+      bindings_.emplace_back(texture).target = target_of(name);
   }
 
   void read_diffuse_transmission() {
@@ -311,6 +328,7 @@ class MaterialReader {
   }
 
   const Json& json_;
+  const double size_;
   Textures& textures_;
   Warnings& warnings_;
   SurfaceParameters surface_;
@@ -322,9 +340,16 @@ class MaterialReader {
 
 }  // namespace
 
-ImportedMaterial import_material(const Json& json, bool has_vertex_colors, Textures& textures,
-                                 Warnings& warnings) {
-  return MaterialReader(json, textures, warnings).read(has_vertex_colors);
+bool depends_on_size(const Json& material) {
+  const Json volume = material.extension("KHR_materials_volume");
+  return volume["thicknessFactor"].number_or(0) > 0 &&
+         volume["attenuationDistance"].number_or(0) > 0 &&
+         volume["attenuationColor"].color_or(kWhite) != kWhite;
+}
+
+ImportedMaterial import_material(const Json& json, bool has_vertex_colors, double size,
+                                 Textures& textures, Warnings& warnings) {
+  return MaterialReader(json, size, textures, warnings).read(has_vertex_colors);
 }
 
 }  // namespace ferry::gltf

@@ -11,8 +11,12 @@ struct ImportedMaterial {
   bool is_opaque = true;  // Whatever the alpha of those colours.
 };
 
-// An absent `json` gives glTF's default material.
-ImportedMaterial import_material(const Json& json, bool has_vertex_colors, Textures& textures,
-                                 Warnings& warnings);
+// Whether it depends on the size of its mesh, as glass that absorbs does.
+bool depends_on_size(const Json& material);
+
+// An absent `json` gives glTF's default material. `size` is the length in the world of a unit of
+// its mesh.
+ImportedMaterial import_material(const Json& json, bool has_vertex_colors, double size,
+                                 Textures& textures, Warnings& warnings);
 
 }  // namespace ferry::gltf

@@ -10,6 +10,7 @@ namespace ferry::gltf {
 struct Pose {
   std::vector<double> morph_weights;
   std::shared_ptr<const Skin> skin;  // Null if there is none.
+  double size = 1;                   // As `import_material` takes it.
 };
 
 // The triangles of one primitive, read a run at a time. Memory depends on the length of the run

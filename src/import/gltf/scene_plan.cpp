@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <map>
 
+#include "base/math/elementary.h"
 #include "import/gltf/extensions.h"
 #include "import/gltf/unique_keys.h"
 #include "scene/scene_names.h"
@@ -28,6 +29,7 @@ struct Shape {
   std::vector<double> morph_weights;
   std::optional<size_t> skin;
   std::vector<std::vector<double>> later_weights;  // For each later pose.
+  double size = 1;                                 // It stays so unless a material depends on it.
 
   friend auto operator<=>(const Shape&, const Shape&) = default;
 };
@@ -63,7 +65,7 @@ class Planner {
     return pose == 0 ? nodes_ : nodes_.later_keys()[pose * kKeysToAPose - 1];
   }
 
-  Shape shape_of(size_t index) const {
+  Shape shape_of(size_t index) {
     const Json node = node_at(index);
     Shape shape{node["mesh"].index_into(document_["meshes"])};
     const Json mesh = document_["meshes"].at(shape.mesh);
@@ -79,7 +81,34 @@ class Planner {
     if (node["skin"] && mesh["primitives"].at(0)["attributes"]["JOINTS_0"]) {
       shape.skin = node["skin"].index_into(document_["skins"]);
     }
+    const auto needs_size = [&](const Json& primitive) {
+      const Json material = primitive["material"];
+      return material && depends_on_size(material.element_of(document_["materials"]));
+    };
+    if (std::ranges::any_of(mesh["primitives"].elements(), needs_size))
+      shape.size = size_of(index, shape.skin);
     return shape;
+  }
+
+  // The length in the world of a unit of a node's mesh. Its GPU instances share their mean. It is
+  // rounded, so that copies of about one size still share their mesh.
+  double size_of(size_t node, std::optional<size_t> skin) {
+    constexpr uint32_t kMostMeasured = 4096;
+    constexpr int kSteps = 64;
+    const auto measure = [](const Matrix3d& axes) {
+      return elementary::pow(std::abs(axes.determinant()), 1.0 / 3);
+    };
+    double size = measure(skin ? skin_at(*skin, 0)->axes() : nodes_.to_world(node).linear);
+    if (const Json extension = node_at(node).extension(kInstancing)) {
+      const InstanceArray array(document_, extension);
+      const uint32_t count = min(array.count(), kMostMeasured);
+      double sum = 0;
+      for (const Transform& local : array.read(0, count)) sum += measure(local.linear);
+      size *= sum / max(count, 1U);
+    }
+    int exponent = 0;
+    const double fraction = std::frexp(size, &exponent);
+    return std::ldexp(std::round(fraction * kSteps) / kSteps, exponent);
   }
 
   // What tells a mesh from others without reading it: its name, and its parts' sizes and bounds.
@@ -103,7 +132,7 @@ class Planner {
   }
 
   std::vector<Pose> poses_of(const Shape& shape) {
-    std::vector<Pose> poses = {{shape.morph_weights}};
+    std::vector<Pose> poses = {{.morph_weights = shape.morph_weights, .size = shape.size}};
     const auto& later = shape.later_weights;
     if (shape.skin || std::ranges::count(later, shape.morph_weights) < std::ssize(later)) {
       for (const std::vector<double>& weights : later) poses.push_back({weights});
@@ -183,7 +212,8 @@ class Planner {
       }
       report_unread_extensions(document_, json, Unsupported::kGeometry, warnings_);
       const PrimitiveSource source(document_, json);
-      const ImportedMaterial& material = material_of(json, has_vertex_colors(source));
+      const ImportedMaterial& material =
+          material_of(json, has_vertex_colors(source), poses[0].size);
       plan_.meshes.push_back(
           {prototype, transform, {source, material, poses[0], warnings_}, object, is_animated});
       for (const Pose& pose : poses.subspan(1)) {
@@ -195,13 +225,14 @@ class Planner {
     }
   }
 
-  const ImportedMaterial& material_of(const Json& primitive, bool has_colors) {
+  const ImportedMaterial& material_of(const Json& primitive, bool has_colors, double size) {
     const Json all = document_["materials"];
     const size_t index = primitive["material"] ? primitive["material"].index_into(all) : all.size();
-    ImportedMaterial& material = materials_[{index, has_colors}];
+    if (!depends_on_size(all.at(index))) size = 1;
+    ImportedMaterial& material = materials_[{index, has_colors, size}];
     if (!material.material) {
       report_unread_extensions(document_, all.at(index), Unsupported::kMaterials, warnings_);
-      material = import_material(all.at(index), has_colors, textures_, warnings_);
+      material = import_material(all.at(index), has_colors, size, textures_, warnings_);
       sink_.count_table(
           kMaterialMemory + material.material->bindings.size() * sizeof(TextureBinding),
           primitive.place());
@@ -222,7 +253,7 @@ class Planner {
   SceneSink& sink_;
   Warnings& warnings_;
   const std::function<void(ScenePlan)>& take_;
-  std::map<std::pair<size_t, bool>, ImportedMaterial> materials_;
+  std::map<std::tuple<size_t, bool, double>, ImportedMaterial> materials_;
   std::map<std::pair<size_t, size_t>, std::shared_ptr<const Skin>> skins_;
   UniqueKeys keys_;
   ScenePlan plan_;

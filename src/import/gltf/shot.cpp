@@ -90,6 +90,13 @@ bool has_unconverted_lights(const Json& lights) {
   return std::ranges::all_of(all, fits_plain) && !std::ranges::all_of(all, fits_standard);
 }
 
+// Blender converts the keys of an intensity otherwise than the intensity itself: a sun's not at
+// all, and a lamp's without spreading its watts over the sphere.
+double scale_of_keys(const Json& light, double scale) {
+  if (scale == 1 || light["type"].text() == "directional") return 1;
+  return scale / (4 * std::numbers::pi);
+}
+
 Light read_light(const Json& json, const Transform& to_world, double scale, Warnings& warnings) {
   const double intensity = clamp(json["intensity"].number_or(1) * scale, 0.0, kMaxIntensity);
   const Rgb color = json["color"].color_or(Rgb::gray(1)) * static_cast<float>(intensity);
@@ -191,7 +198,10 @@ ImportedShot import_shot(const Document& document, const NodeTree& nodes, double
     all.push_back({light["name"].text_or("")});
     if (!is_shown(index)) continue;
     report_unread_extensions(document, light, Unsupported::kLights, warnings);
-    all.back() = read_light(light, nodes.to_world(index), scale, warnings);
+    const bool is_keyed = nodes.animation().plays(
+        fmt::format("/extensions/{}/lights/{}/intensity", kLights, reference.integer()));
+    all.back() = read_light(light, nodes.to_world(index),
+                            is_keyed ? scale_of_keys(light, scale) : scale, warnings);
     carry(all.back(), nodes.keys_of(index).keys());
   }
   if (document["animations"].size() > 0) identify_by_nodes(all, document, carriers);

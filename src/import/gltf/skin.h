@@ -19,6 +19,8 @@ class Skin {
 
   // Posed vertices are relative to this point of the world, which keeps them precise.
   Vec3d origin() const { return origin_; }
+  // What its first joint makes of the mesh's axes.
+  const Matrix3d& axes() const { return joints_[0].linear; }
 
   // `ids` says which of their primitive's vertices the mesh holds.
   void pose(Mesh& mesh, ElementIds ids, std::span<const Influences> sets) const;

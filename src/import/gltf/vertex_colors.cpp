@@ -5,9 +5,9 @@
 
 namespace ferry::gltf {
 
-void tint_by_vertices(Material& material, std::string_view parameter, bool has_textures) {
+void tint_by_vertices(Material& material, std::span<const std::string_view> parameters,
+                      bool has_textures) {
   using enum ProgramInput;
-  const auto row = static_cast<uint16_t>(row_of_parameter(parameter));
   ProgramWriter writer;
   std::vector<int> color;
   if (has_textures || material.extras.is_anisotropic()) {
@@ -19,9 +19,13 @@ void tint_by_vertices(Material& material, std::string_view parameter, bool has_t
   } else {
     color = {writer.input(kU), writer.input(kV), writer.input(kSecondU)};
   }
-  for (int own = writer.add(Operation::kLoad, {}, row); int& channel : color)
-    channel = writer.add(Operation::kMultiply, {channel, own++});
-  writer.add(Operation::kStore, color, row);
+  for (const std::string_view parameter : parameters) {
+    const auto row = static_cast<uint16_t>(row_of_parameter(parameter));
+    std::vector<int> product = color;
+    for (int own = writer.add(Operation::kLoad, {}, row); int& channel : product)
+      channel = writer.add(Operation::kMultiply, {channel, own++});
+    writer.add(Operation::kStore, product, row);
+  }
   material.network.program = std::make_shared<const Program>(std::move(writer).finish());
 }
 

@@ -5,8 +5,9 @@
 // Vertex colours lie in a mesh's two sets of uv if its textures need neither, or else in a table.
 namespace ferry::gltf {
 
-// Gives the material a network that multiplies one of its colours by them.
-void tint_by_vertices(Material& material, std::string_view parameter, bool has_textures);
+// Gives the material a network that multiplies some of its colours by them.
+void tint_by_vertices(Material& material, std::span<const std::string_view> parameters,
+                      bool has_textures);
 
 // For a mesh that has such a material. `colors` has `channels` linear values for each position, of
 // which the first three count.

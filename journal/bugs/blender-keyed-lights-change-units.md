@@ -1,0 +1,17 @@
+# Blender's lights changed their units once their keys played
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its test.
+
+**How it showed.** With `--time`, a sun of a glTF export was 683 times too dark, and a point lamp 12.6 times too bright. It came with the playing of `KHR_animation_pointer`; d44ac740 held them still.
+
+**Found by.** An independent tester of scenes, who compared the exports of Blender 4.5 and 5.3 with Cycles.
+
+**Cause.** Blender's exporter converts the keys of an intensity otherwise than the intensity: a sun's not at all, and a lamp's without dividing by 4π. Ferry divided all by 683.
+
+**Fix.** Where it undoes Blender's Standard lighting mode, it undoes what was done to the keys.
+
+**Test.** `GltfUnread.PointersAnimateNodesMaterialsCamerasAndLights`, which expected keys in the units of the intensity, and now has those that Blender writes.
+
+**Cost.** A later Blender that mends its exporter will need a test of its version. The keys of a lamp in the Unitless mode are still as the file has them.
+
+**Attempts to break it.** None yet by anyone but its author.
