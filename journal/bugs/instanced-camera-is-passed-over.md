@@ -8,7 +8,7 @@
 
 **Cause.** Such cameras [count only as a last resort](hidden-camera-is-passed-over.md), and the roster enters neither instances nor what is always hidden.
 
-**Fix.** A camera ranks alike whether or not its asset is instanced (`shot/instanced_cameras.py`). Each prototype is searched once, for the walk, the roster and the search for the shutter. The roster also notes cameras that are always hidden.
+**Fix.** A camera ranks alike whether or not its asset is instanced (`shot/camera_search.py`). Each prototype is searched once, for the walk, the roster and the search for the shutter. The roster also notes cameras that are always hidden.
 A camera under a point instancer, which counted if it was outside payloads, no longer does: it has no place of its own.
 
 **Test.** `system.usd_lasting_defaults.DefaultCamera`.

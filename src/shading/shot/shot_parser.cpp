@@ -294,7 +294,13 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     keyed.erase("crop");
   // Its checksums go by names, of which one may be "keys".
   if (keyed.contains(kPrintedKey)) keyed[std::string(kPrintedKey)].clear();
-  const Json document = frame ? at_frame(keyed, *frame, place) : std::move(keyed);
+  Json document;
+  if (frame) {
+    document = at_frame(keyed, *frame, place);
+    key_frames.merge(frames_of_keys(keyed));
+  } else {
+    document = std::move(keyed);
+  }
   const std::optional<std::string> base = read_base(document, place);
   if (base && !find_base)
     (place / "base").fail("may be used only in a file that is given to --shot");
@@ -322,7 +328,6 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   if (frame == kBeforeAnyKey) {
     at_frame(named_lights, *frame, list);  // It says where any bad key is.
     key_frames.merge(frames_of_keys(named_lights));
-    key_frames.merge(frames_of_keys(keyed));
     for (const auto& change : extras.light_changes)
       key_frames.merge(frames_of_keys(Json::parse(change.second)));
     if (!key_frames.empty()) frame = *key_frames.begin();

@@ -108,7 +108,7 @@ class Traversal:
         return prim, scope
 
     def _note_spare(self, prim: Usd.Prim, outer: Scope) -> None:
-        """Instances are searched apart: see ../shot/instanced_cameras.py."""
+        """Instances are searched apart: see ../shot/camera_search.py."""
         if not outer.prototypes:
             self._context.spare_cameras.add(str(prim.GetPath()))
 

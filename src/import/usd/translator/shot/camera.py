@@ -12,7 +12,7 @@ from composition.turns import to_world
 from controls.idle import CAMERA
 from controls.unread import refuse_own_controls
 from shot.camera_motion import MOST_KEYS, View, follow
-from shot.instanced_cameras import InstancedCameras, cameras_under
+from shot.camera_search import InstancedCameras, cameras_under
 from shutter import Shutter
 from stream import StageError, blaming, require_finite
 

@@ -14,8 +14,8 @@ from composition.traversal import Scope
 from context import Context
 from geometry.movers import is_animated
 from shading.looks import name_of
+from shot.camera_search import InstancedCameras, cameras_under
 from shot.first_boxes import NOTHING, FirstBoxes, Points
-from shot.instanced_cameras import InstancedCameras, cameras_under
 from shot.lamps import is_ever_a_lamp
 from shot.lights import GROUP_ATTRIBUTES, group_name
 from shot.mesh_lights import is_of_the_shot
