@@ -125,9 +125,7 @@ class Simulation {
 
   void pass(Duration length) {
     for (const Time end = timeline_.now() + length; timeline_.now() < end;) {
-      bool is_due = false;
-      timeline_.after(kInspectionPeriod, [&is_due] { is_due = true; });
-      while (!is_due) timeline_.step();
+      timeline_.run_for(kInspectionPeriod);
       if (!orders_.empty()) farm_.note_health();
       for (const auto& promise : promises_) promise->inspect();
     }

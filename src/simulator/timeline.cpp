@@ -27,6 +27,17 @@ void Timeline::step() {
   event.task();
 }
 
+void Timeline::run_for(Duration duration) {
+  bool is_over = false;
+  after(duration, [&] { is_over = true; });
+  while (!is_over) step();
+}
+
+bool Timeline::run_until(const std::function<bool()>& condition, Duration limit, Duration period) {
+  for (const Time end = now_ + limit; !condition() && now_ < end;) run_for(period);
+  return condition();
+}
+
 Duration Timeline::between(Duration least, Duration most) {
   return least + Duration(random_.bits() % static_cast<uint64_t>((most - least).count() + 1));
 }

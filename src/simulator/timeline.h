@@ -30,6 +30,9 @@ class Timeline {
   void after(Duration delay, Task task);
   // Runs the next event. Throws a Violation if time has stopped passing.
   void step();
+  void run_for(Duration duration);
+  // Looks at the condition once in each `period`, and returns whether it came to hold in time.
+  bool run_until(const std::function<bool()>& condition, Duration limit, Duration period);
 
   Random& random() { return random_; }
   Duration between(Duration least, Duration most);

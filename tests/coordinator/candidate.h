@@ -9,11 +9,7 @@ namespace ferry::testing {
 
 // Simulated time, a network and etcd.
 struct World {
-  void run_for(Duration duration) {
-    bool over = false;
-    timeline.after(duration, [&] { over = true; });
-    while (!over) timeline.step();
-  }
+  void run_for(Duration duration) { timeline.run_for(duration); }
   void cut(const Address& from, const Address& to) {
     network.cuts[network.cuts.size()] = {{from}, {to}};
   }

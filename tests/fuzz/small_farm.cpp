@@ -70,11 +70,7 @@ pb::ApiResponse SmallFarm::ask(const pb::ApiRequest& request) {
   return *answer;
 }
 
-void SmallFarm::pass(Duration length) {
-  bool is_due = false;
-  timeline_.after(length, [&is_due] { is_due = true; });
-  while (!is_due) timeline_.step();
-}
+void SmallFarm::pass(Duration length) { timeline_.run_for(length); }
 
 pb::ApiResponse SmallFarm::insist(const pb::ApiRequest& request, const Blobs& blobs,
                                   bool (*is_enough)(const pb::ApiResponse&)) {

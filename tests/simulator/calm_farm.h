@@ -21,15 +21,9 @@ class CalmFarm : public ::testing::Test {
     return calm;
   }
 
-  void run_for(Duration duration) {
-    bool is_over = false;
-    timeline_.after(duration, [&] { is_over = true; });
-    while (!is_over) timeline_.step();
-  }
+  void run_for(Duration duration) { timeline_.run_for(duration); }
   bool run_until(const std::function<bool()>& condition, Duration limit) {
-    for (const Time end = timeline_.now() + limit; !condition() && timeline_.now() < end;)
-      run_for(10ms);
-    return condition();
+    return timeline_.run_until(condition, limit, 10ms);
   }
 
   Artist& order(const ToyScene& scene = toy_scenes().front()) {

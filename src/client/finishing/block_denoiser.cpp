@@ -21,16 +21,6 @@ namespace {
 // A block takes a second or two.
 constexpr unsigned kMostSeconds = 120;
 
-void paste(const Image& part, Image& image) {
-  const PixelRect& rect = part.window;
-  for (auto& [name, values] : image.channels) {
-    const std::vector<float>& given = part.channels.at(name);
-    for (uint32_t y = rect.y0; y < rect.y1; ++y)
-      std::copy_n(&given[part.place_of(rect.x0, y)], rect.width(),
-                  &values[image.place_of(rect.x0, y)]);
-  }
-}
-
 pb::Response denoise_block(const pb::DenoiseInput& input) {
   const Shot shot = parse_recorded_shot(input.bare_shot(), "the shot of a block");
   const DenoiseBlocks blocks(shot, input.block().side());

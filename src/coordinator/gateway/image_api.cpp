@@ -51,19 +51,6 @@ PixelRect rows_for(const pb::BandRequest& request, const Shot& shot, PixelRect b
   return band;
 }
 
-// The image has all the tile's columns, but only some of its rows.
-void develop_rows(const FilmLayout& layout, const TileSums& sums, uint32_t samples, Image& image) {
-  const PixelRect& rect = sums.rect();
-  Image tile = image.blank(rect);
-  develop(layout, sums, samples, tile);
-  for (auto& [name, values] : image.channels) {
-    const std::vector<float>& developed = tile.channels.at(name);
-    for (uint32_t y = image.window.y0; y < image.window.y1; ++y)
-      std::copy_n(&developed[tile.place_of(rect.x0, y)], rect.width(),
-                  &values[image.place_of(rect.x0, y)]);
-  }
-}
-
 pb::GatewayQuery locate_tiles(uint32_t job, const std::set<uint32_t>& tiles) {
   pb::GatewayQuery query;
   query.mutable_locate_tiles()->set_job(job);
@@ -115,7 +102,9 @@ struct ImageApi::Band {
       if (sums.rect().height() == rect.height()) {
         develop(layout, sums, name.samples, image);
       } else {
-        develop_rows(layout, sums, name.samples, image);
+        Image tile = image.blank(sums.rect());  // The answer has only some of its rows.
+        develop(layout, sums, name.samples, tile);
+        paste(tile, image);
       }
       is_final = is_final && name.samples == shot.samples;
     }

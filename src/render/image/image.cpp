@@ -63,16 +63,24 @@ bool Image::remove_layer(std::string_view layer) {
          0;
 }
 
+void paste(const Image& from, Image& to) {
+  const PixelRect shared{max(from.window.x0, to.window.x0), max(from.window.y0, to.window.y0),
+                         min(from.window.x1, to.window.x1), min(from.window.y1, to.window.y1)};
+  if (shared.x0 >= shared.x1) return;
+  for (auto& [name, values] : to.channels) {
+    const std::vector<float>& given = from.channels.at(name);
+    for (uint32_t y = shared.y0; y < shared.y1; ++y)
+      std::copy_n(&given[from.place_of(shared.x0, y)], shared.width(),
+                  &values[to.place_of(shared.x0, y)]);
+  }
+}
+
 Image cropped(const Image& image, const PixelRect& rect) {
   const PixelRect& window = image.window;
   FERRY_ASSERT(rect.x0 >= window.x0 && rect.y0 >= window.y0 && rect.x1 <= window.x1 &&
                rect.y1 <= window.y1);
   Image part = image.blank(rect);
-  for (const auto& [name, values] : image.channels) {
-    float* kept = part.channels.at(name).data();
-    for (uint32_t y = rect.y0; y < rect.y1; ++y)
-      kept = std::copy_n(&values[image.place_of(rect.x0, y)], rect.width(), kept);
-  }
+  paste(image, part);
   return part;
 }
 

@@ -64,6 +64,8 @@ struct Image {
   }
 };
 
+// Copies the pixels that their windows share, in each channel of `to`. `from` must have those.
+void paste(const Image& from, Image& to);
 // The pixels of a rectangle within its window.
 Image cropped(const Image& image, const PixelRect& rect);
 

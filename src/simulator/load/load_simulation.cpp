@@ -112,11 +112,7 @@ class LoadSimulation {
             since(&LinkTroubles::late_messages)};
   }
 
-  void pass(Duration length) {
-    bool is_over = false;
-    timeline_.after(length, [&is_over] { is_over = true; });
-    while (!is_over) timeline_.step();
-  }
+  void pass(Duration length) { timeline_.run_for(length); }
 
   // Asks until some coordinator agrees.
   pb::ApiResponse ask(const pb::ApiRequest& request) {

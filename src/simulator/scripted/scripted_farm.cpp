@@ -91,11 +91,7 @@ void ScriptedFarm::set_units_per_second(double units) {
   script_.units_per_second = units / static_cast<double>(workers_.size());
 }
 
-void ScriptedFarm::run_for(Duration duration) {
-  bool is_over = false;
-  timeline_.after(duration, [&] { is_over = true; });
-  while (!is_over) timeline_.step();
-}
+void ScriptedFarm::run_for(Duration duration) { timeline_.run_for(duration); }
 
 bool ScriptedFarm::run_until(const std::function<bool()>& condition, Duration limit,
                              Duration step) {

@@ -73,11 +73,7 @@ class LiveWorkers {
         std::to_string(to), {}, 1h, [] { return true; },
         [this](const pb::Response& reply) { errors.push_back(reply.error()); });
   }
-  void pass(Duration time) {
-    bool is_over = false;
-    timeline_.after(time, [&] { is_over = true; });
-    while (!is_over) timeline_.step();
-  }
+  void pass(Duration time) { timeline_.run_for(time); }
   // Worker 0 and each of the others send one another a ray every 2 ms.
   void talk_with_the_first(Duration time) {
     for (; time > 0ms; time -= 2ms) {
