@@ -16,5 +16,8 @@ inline constexpr const char* kApiVersionHeader = "ferry-api-version";
 
 // Raise it if the last version must not act on this one's records of jobs and scenes.
 inline constexpr uint32_t kRecordFormat = 1;
+// That of a job whose shot has a key that d44ac740 lacks, until the job ends. That version then
+// keeps it paused, where it would start it again and fail it.
+inline constexpr uint32_t kFormatWithLaterKeys = 2;
 
 }  // namespace ferry
