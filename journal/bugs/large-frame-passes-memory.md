@@ -9,10 +9,10 @@
 **Cause.** `Reference::render` allocated the image unchecked, and `share_memory` then gave the caches an eighth of `--memory` however little was left.
 
 **Fix.** `ferry render` works out what the image needs before it allocates it, and exits 2 with that figure. The caches' least share is 6 MB.
-The program's own size is a constant there. A first try measured it, which would have refused a frame on one machine and not on another, and any under a sanitizer.
+The program's own size was a constant there, until [lights, skies and the denoiser were counted](lights-and-denoiser-pass-memory.md).
 
 **Test.** `system.usd_endless_work.Memory.test_an_image_that_does_not_fit`, which failed before the fix. It now also renders within the memory that the refusal names.
 
-**Cost.** A command that passed its `--memory` in this way is now refused. A shot's lights and sky images are still loaded without such a check.
+**Cost.** A command that passed its `--memory` in this way is now refused.
 
 **Attempts to break it.** An independent tester reports: The figure that the refusal named was refused again on 32 cores, and passed by wide frames; both are fixed.

@@ -26,11 +26,16 @@ constexpr uint32_t kPathsPerRun = 32;
 // The allowance for code that has not run yet, and for the threads' stacks, tiles and heaps.
 constexpr uint64_t kUncountedMemory = 12 * kMegabyte;
 constexpr uint64_t kWaveMemory = kMegabyte;  // Each thread has one wave of rays.
-// It is not measured, so that a frame is refused on every machine or on none.
-constexpr uint64_t kProgramMemory = 24 * kMegabyte;
 constexpr uint64_t kLeastCaches = 6 * kMegabyte;
 // Those allowances are ample for a small frame, so one that needs under this is never refused.
 constexpr uint64_t kSmallFrameMemory = 48 * kMegabyte;
+
+// A sanitizer's own memory is resident too, and no --memory is meant to hold that.
+#ifdef __has_feature
+constexpr bool kIsSanitized = __has_feature(address_sanitizer) || __has_feature(thread_sanitizer);
+#else
+constexpr bool kIsSanitized = false;
+#endif
 
 struct Budgets {
   uint64_t regions;
@@ -81,11 +86,13 @@ uint64_t two_largest_regions(const SceneIndex& scene) {
 
 uint64_t wave_bytes() { return tbb::this_task_arena::max_concurrency() * kWaveMemory; }
 
+uint64_t writing_bytes(const Frame& frame, const ReferenceOptions& options, int threads) {
+  return options.spares_for_an_exr ? exr_writing_bytes(image_header(frame.shot, {}), threads) : 0;
+}
+
 // What a render takes besides its caches, its image and what is resident before it begins.
 uint64_t working_bytes(const Frame& frame, const ReferenceOptions& options, int threads) {
-  const uint64_t writing =
-      options.spares_for_an_exr ? exr_writing_bytes(image_header(frame.shot, {}), threads) : 0;
-  return kUncountedMemory + max(threads * kWaveMemory, writing) +
+  return kUncountedMemory + max(threads * kWaveMemory, writing_bytes(frame, options, threads)) +
          options.spare_a_pixel * frame.shot.window().area();
 }
 
@@ -133,22 +140,47 @@ int Reference::affordable_threads(uint64_t memory) const {
   return static_cast<int>(min<uint64_t>(most_threads_, max(memory / kPerThread, kAlwaysAfforded)));
 }
 
-void Reference::require_room_for(const Frame& frame) const {
-  const uint64_t image =
-      image_header(frame.shot, {}).channels.size() * sizeof(float) * frame.shot.window().area();
+// The allowances are ample. So it refuses by the part of them that the simplest frame was measured
+// to take, and names the whole.
+void Reference::require_room_for(const Frame& frame, uint64_t loading_peak, uint64_t finishing) {
+  if (kIsSanitized) return;
+  const uint64_t pixels = frame.shot.window().area();
+  const uint64_t image = image_header(frame.shot, {}).channels.size() * sizeof(float) * pixels;
+  const int threads = tbb::this_task_arena::max_concurrency();
+  const uint64_t of_threads =
+      max(wave_bytes(), min(writing_bytes(frame, options_, threads), 2 * image));
+  const uint64_t least =
+      image + max(max(of_threads / 2, options_.spare_a_pixel * pixels / 10 * 9), finishing);
+  leave_room(least);
+  const uint64_t resident = resident_bytes();
+  if (max(loading_peak, resident + least) <= max(options_.memory, kSmallFrameMemory)) return;
+
   const auto needed_with = [&](uint64_t memory) {
-    return kProgramMemory + kLeastCaches + image +
-           working_bytes(frame, options_, affordable_threads(memory));
+    const uint64_t working = working_bytes(frame, options_, affordable_threads(memory));
+    return kLeastCaches +
+           max(loading_peak, resident + image + working + finishing + finishing / 20);
   };
-  // The allowances may well hold the least caches too, so those alone refuse no frame.
-  if (needed_with(options_.memory) - kLeastCaches <= max(options_.memory, kSmallFrameMemory))
-    return;
   // More memory brings more threads, which need more again. The figure may be rounded either way.
   uint64_t needed = options_.memory;
   while (needed_with(needed + needed / 50) > needed) needed = needed_with(needed + needed / 50);
-  throw BadInput(
-      "this frame needs a --memory of at least {}, of which its image takes {}, and has {}",
-      format_size(needed + needed / 100), format_size(image), format_size(options_.memory));
+  std::string parts = fmt::format("its image takes {}", format_size(image));
+  if (finishing > 0) parts += fmt::format(", the denoiser {}", format_size(finishing));
+  if (const uint64_t loaded = max(loading_peak, resident); loaded > kSmallFrameMemory)
+    parts += fmt::format(", loading its lights, their images and the scene's index {}",
+                         format_size(loaded));
+  throw BadInput("this frame needs a --memory of at least {}, and has {}: {}",
+                 format_size(needed + needed / 100), format_size(options_.memory), parts);
+}
+
+uint64_t Reference::leave_room(uint64_t bytes) {
+  const auto lacks_room = [&] { return resident_bytes() + bytes > options_.memory; };
+  if (lacks_room()) give_back_free_memory();
+  if (lacks_room()) {
+    regions_.reset();
+    pages_.reset();
+    give_back_free_memory();
+  }
+  return options_.memory - min(options_.memory, resident_bytes());
 }
 
 void Reference::make_caches(const Frame& frame) {

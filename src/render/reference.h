@@ -38,8 +38,13 @@ class Reference {
 
   // How many of the threads that were at hand at its making may trace within `memory`.
   int affordable_threads(uint64_t memory) const;
-  // Throws BadInput if the frame's image would leave no memory to trace in. It allocates nothing.
-  void require_room_for(const Frame& frame) const;
+  // Throws BadInput, with a figure that is enough, if the frame's image does not fit beside what is
+  // resident, or what the caller needs before or after the tracing. It allocates nothing.
+  // `loading_peak` is the whole process's, and `finishing` comes on top of the image.
+  void require_room_for(const Frame& frame, uint64_t loading_peak, uint64_t finishing);
+  // Forgets what it has read of the scene, if the process could not otherwise take that much more.
+  // Returns how much it may now take.
+  uint64_t leave_room(uint64_t bytes);
 
   // Called from any thread, as each tile is finished. It may read only that part of the image.
   using OnTile = std::function<void(const Image&, const PixelRect& tile, uint64_t paths_done)>;

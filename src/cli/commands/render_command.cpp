@@ -101,8 +101,14 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
   write_file_atomically(path, bytes_of(stats.dump(2) + "\n"));
 }
 
+// `loading_bytes` is what loading a frame adds to the process at its peak. The first finds that
+// out.
 void render_frame(const RenderOptions& options, const ReadableScene& scene, Reference& reference,
-                  FrameNumber number, Clock::time_point start) {
+                  FrameNumber number, Clock::time_point start,
+                  std::optional<uint64_t>& loading_bytes) {
+  reference.leave_room(loading_bytes.value_or(0));
+  const uint64_t earlier_peak = peak_resident_bytes();
+  const uint64_t before = resident_bytes();
   const SceneOutline outline = SceneOutline::of(*scene.index());
   ChosenShot chosen = options.shot.choose(outline.shots, number, options.import,
                                           reading_of(options.scene, options.frames));
@@ -110,15 +116,20 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   outline.check(chosen.shot, chosen.name);
   const Frame frame(scene.index(), chosen.shot,
                     [&](const BlobId& id) { return load_shot_blob(chosen, scene, id); });
+  // An earlier peak is that of a bake, and a later frame's has the caches in it.
+  const uint64_t peak = peak_resident_bytes();
+  const uint64_t loading_peak = peak > earlier_peak && !loading_bytes ? peak : 0;
+  if (!loading_bytes) loading_bytes = loading_peak - min(loading_peak, before);
   const std::string output = numbered(options.output, number);
   options.finishing.check(output, frame.shot.color_space);
-  reference.require_room_for(frame);
+  const uint64_t finishing = options.finishing.least_bytes(frame.shot.window());
+  reference.require_room_for(frame, loading_peak, finishing);
   Viewer* viewer = options.display.viewer();
   if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
   ReferenceResult result = trace(frame, reference, viewer);
 
   malloc_trim(0);  // The tracers have ended, and writing needs their room.
-  options.finishing.write(result.image, output);
+  options.finishing.write(result.image, output, reference.leave_room(finishing));
   if (!options.stats.empty())
     write_stats(result, seconds_since(start), numbered(options.stats, number));
   const PixelRect window = frame.shot.window();
@@ -153,8 +164,9 @@ void render(const RenderOptions& options) {
       return scene.is_animated() && !options.shot.reads_alike(options.import, *frame, later);
     });
     tbb::task_arena(reference.affordable_threads(memory)).execute([&] {
+      std::optional<uint64_t> loading_bytes;
       for (; frame != end; ++frame, start = Clock::now())
-        render_frame(options, scene, reference, *frame, start);
+        render_frame(options, scene, reference, *frame, start, loading_bytes);
     });
   }
 }

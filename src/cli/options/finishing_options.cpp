@@ -69,10 +69,14 @@ void FinishingOptions::warn_unless_guided(const Image& image) const {
       "detail. Give --denoise to `ferry submit` too.\n");
 }
 
-void FinishingOptions::write(Image& image, const std::string& path) const {
+uint64_t FinishingOptions::least_bytes(const PixelRect& window) const {
+  return denoise_ ? Denoiser::least_bytes(window) : 0;
+}
+
+void FinishingOptions::write(Image& image, const std::string& path, uint64_t room) const {
   if (denoise_ && !image.channels.contains(color_channels(kDenoisedLayer)[0])) {
     warn_unless_guided(image);
-    Denoiser::installed().denoise(image);
+    Denoiser::installed().denoise(image, room);
   }
   const std::optional<OcioTransform> transform = transform_for(path);
   if (!transform) {

@@ -29,8 +29,9 @@ class FinishingOptions {
   void warn_unless_guided(const Image& image) const;
 
   // Finishes the image in place, and writes it as `write_image` does. It may have been denoised
-  // already.
-  void write(Image& image, const std::string& path) const;
+  // already. The denoiser keeps within `room`, if that is `least_bytes` or more.
+  void write(Image& image, const std::string& path, uint64_t room = UINT64_MAX) const;
+  uint64_t least_bytes(const PixelRect& window) const;
 
  private:
   // Nothing if no transform was asked for.

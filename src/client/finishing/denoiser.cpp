@@ -6,6 +6,7 @@
 #include "base/math/elementary.h"
 #include "base/system/installation.h"
 #include "base/system/shared_library.h"
+#include "base/units.h"
 
 namespace ferry {
 namespace {
@@ -16,7 +17,11 @@ constexpr int kCpuDevice = 1;
 constexpr int kThreeFloats = 3;
 
 // The library works in overlapping tiles to stay within this.
-constexpr int kScratchMegabytes = 1024;
+constexpr uint64_t kMostScratch = kGigabyte;
+// These three were measured.
+constexpr uint32_t kLeastTileSide = 768;
+constexpr uint64_t kScratchBytesAPixel = 688;
+constexpr uint64_t kLibraryBytes = 30 * kMegabyte;
 
 // The library takes what lies outside an image for black, which spoils the pixels at its edges. So
 // an image gets a margin of this many pixels.
@@ -53,6 +58,12 @@ std::vector<Rgb> reframed(const std::vector<Rgb>& pixels, const PixelRect& from,
   return result;
 }
 
+// The library, the colour and its two guides, and the new layer and its copy.
+uint64_t bytes_beside_scratch(const PixelRect& window) {
+  return kLibraryBytes + 2 * sizeof(Rgb) * window.area() +
+         3 * sizeof(Rgb) * (window.width() + 2 * kMargin) * (window.height() + 2 * kMargin);
+}
+
 template <typename Signature>
 using Function = SharedLibrary::Function<Signature>;
 
@@ -80,7 +91,7 @@ struct Denoiser::Library {
   // The first input is denoised in place. Any others guide it, and must have no noise themselves.
   // Each has rows of `width` pixels, of which only `window` counts.
   void run_filter(Handle device, uint32_t width, const PixelRect& window,
-                  const std::vector<Input>& inputs, float exposure = 0) const {
+                  const std::vector<Input>& inputs, uint64_t scratch, float exposure = 0) const {
     const Owner filter(new_filter(device, "RT"), release_filter);
     check(device);
     const auto bind = [&](const char* role, std::vector<Rgb>& pixels) {
@@ -91,7 +102,7 @@ struct Denoiser::Library {
     bind("output", *inputs.front().pixels);
     set_filter_bool(filter.get(), "hdr", inputs.front().role == kColor);
     set_filter_bool(filter.get(), "cleanAux", inputs.size() > 1);
-    set_filter_int(filter.get(), "maxMemoryMB", kScratchMegabytes);
+    set_filter_int(filter.get(), "maxMemoryMB", static_cast<int>(scratch / kMegabyte));
     if (inputs.front().role != kColor) set_filter_int(filter.get(), "quality", kBalancedQuality);
     if (exposure > 0) set_filter_float(filter.get(), "inputScale", exposure);
     commit_filter(filter.get());
@@ -149,9 +160,18 @@ bool Denoiser::has_guides(const Image& image) {
   return image.channels.contains("albedo.R") && image.channels.contains("normal.X");
 }
 
+uint64_t Denoiser::least_bytes(const PixelRect& window) {
+  const auto tile_side = [](uint32_t side) { return min(side + 2 * kMargin, kLeastTileSide); };
+  return bytes_beside_scratch(window) +
+         kScratchBytesAPixel * tile_side(window.width()) * tile_side(window.height());
+}
+
 // The guides are noisy too, at edges and out of focus. Denoising them first takes a tenth off the
 // error.
-void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure) const {
+void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure,
+                            uint64_t room) const {
+  const uint64_t scratch =
+      clamp(room - min(room, bytes_beside_scratch(image.window)), kMegabyte, kMostScratch);
   const Library::Owner device = library_->start_device();
   const auto margin = [&](uint32_t PixelRect::*side) {
     return image.window.*side == whole.*side ? kMargin : 0;
@@ -175,11 +195,11 @@ void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure
     albedo = read(color_channels("albedo"));
     normal = read({"normal.X", "normal.Y", "normal.Z"});
     for (const Input& guide : {Input{"albedo", &albedo}, Input{"normal", &normal}}) {
-      library_->run_filter(device.get(), padded.width(), guided, {guide});
+      library_->run_filter(device.get(), padded.width(), guided, {guide}, scratch);
       inputs.push_back(guide);
     }
   }
-  library_->run_filter(device.get(), padded.width(), padded, inputs, exposure);
+  library_->run_filter(device.get(), padded.width(), padded, inputs, scratch, exposure);
 
   image.add_denoised_layer();
   image.set_colors(color_channels(kDenoisedLayer), reframed(color, padded, own));

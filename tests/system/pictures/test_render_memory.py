@@ -3,7 +3,8 @@
 import json
 import re
 
-from harness import FerryTest
+import numpy
+from harness import FerryTest, write_exr
 
 
 class ManyThreads(FerryTest):
@@ -44,3 +45,41 @@ class Writing(FerryTest):
         command = ("render", "baked", *frame, "--threads", 32, "-o", "a.exr", "--memory")
         refusal = self.ferry(*command, "48MB", expect=2).stderr
         self.ferry(*command, re.search(r"at least (\d+) MB", refusal)[1] + "MB")
+
+
+class Refusals(FerryTest):
+    def setUp(self):
+        super().setUp()
+        self.ferry("generate", "harbor", "--size", "10MB", "--threads", 2, "-o", "baked")
+
+    def render(self, megabytes, *options, expect=0):
+        frame = ("--spp", 1, "--bounces", 0, "--threads", 2, "--memory", f"{megabytes}MB", "--stats", "a.json")
+        said = self.ferry("render", "baked", *frame, "-o", "a.exr", *options, expect=expect).stderr
+        if expect == 0:
+            self.assert_memory_under(json.loads((self.folder / "a.json").read_text())["peak_bytes"], megabytes * 2**20)
+        return said
+
+    def assert_refused_with_a_figure_that_works(self, megabytes, cause, *options):
+        refusal = self.render(megabytes, *options, expect=2)
+        self.assertIn(cause, refusal)
+        self.render(float(re.search(r"at least ([\d.]+) MB", refusal)[1]), *options)
+
+    def lit_by(self, lights):
+        return "--shot", self.write("shot.json", json.dumps({"resolution": [32, 32], "lights": lights}))
+
+    def test_a_sky(self):
+        write_exr(self.folder / "sky.exr", dict.fromkeys("RGB", numpy.ones((2048, 4096))))
+        self.assert_refused_with_a_figure_that_works(100, "lights", *self.lit_by([{"type": "environment", "image": "sky.exr"}]))
+
+    def test_many_lights(self):
+        lamps = [{"type": "point", "position": [i % 300, 900, i // 300], "intensity": 10} for i in range(50000)]
+        self.assert_refused_with_a_figure_that_works(64, "lights", *self.lit_by(lamps))
+
+    def test_a_denoiser(self):
+        """With a gigabyte, it would take this frame in one tile, and twice the memory."""
+        self.wheel_python("denoiser")
+        self.assert_refused_with_a_figure_that_works(64, "denoiser", "--resolution", "2400x64", "--denoise")
+
+    def test_a_frame_that_fits_with_little_to_spare_is_not_refused(self):
+        frame = ("--resolution", "1280x720", "--spp", 1, "--bounces", 0, "--threads", 16, "-o", "a.png")
+        self.ferry("render", "baked", *frame, "--memory", "70MB")
