@@ -182,3 +182,19 @@ Besides, `fuzz.py` ran some 40 seeds on cramped farms, and `probes.py` has the d
 | P165 | held | in part: the earlier coordinator scripts, 18 of 18 |
 | P166 | not judged |  |
 | P167 | not judged |  |
+
+## Where the manual disagreed with itself
+
+These were settled by the weaker wording, and were then read again for a small change that would keep the stronger.
+
+| The stronger promise | Now |
+|---|---|
+| Exit 75 comes at `--patience` | [Kept for questions](bugs/patience-takes-28-s-more.md). A change is still heard out |
+| `--memory` is never passed | [Kept by `render`](bugs/lights-and-denoiser-pass-memory.md). USD's own library still needs 256 MB, and to refuse less would stop bakes that work |
+| Going back takes the same steps as an upgrade | [It fails no job](bugs/going-back-fails-a-job-with-new-keys.md) |
+| A job is never dropped | Not kept for a frame past a limit on light or glass, which has no right image to give |
+| A warning leaves the picture as asked | Not kept for pbrt's integrators and filters. A refusal would stop ordinary files, and to render them as asked is new work |
+| A bake does not depend on the machine | Not kept for the last bits that USD's own library computes |
+| Samples are on two disks | Not kept on a farm that is down to one worker, which could otherwise finish nothing |
+| A transient job is kept like any other | Not kept by a store, which would have to take a frame for every movement of a slider |
+| A revoked token is useless at the next request | Kept at a coordinator whose file has the change. The others would have to ask etcd for every request |

@@ -24,7 +24,7 @@ import uuid
 # A frozen coordinator is soon passed over, and yet a leader with a slow disk is heard in the end.
 _FIRST_TIMEOUT = 2
 _LAST_TIMEOUT = 40
-_GRACE = 28  # How much longer than its patience a call waits for an answer.
+_GRACE = 28  # How much longer than its patience a change is waited for, to learn whether it was made.
 _RETRY_SECONDS = 0.25
 _POLL_SECONDS = 0.5
 _API_VERSION = "2"
@@ -130,7 +130,8 @@ class Farm:
         timeouts, troubles = {}, {}
         for tries, url in enumerate(self._candidates(troubles), 1):
             asked = time.monotonic()
-            timeout = min(timeouts.get(url, _FIRST_TIMEOUT), max(deadline - asked, 0) + _GRACE)
+            left = max(deadline - asked, 0) + (0 if method == "GET" else _GRACE)
+            timeout = min(timeouts.get(url, _FIRST_TIMEOUT), max(left, _FIRST_TIMEOUT))
             code, answer = self._exchange(url, method, path, body, timeout)
             if code != http.HTTPStatus.SERVICE_UNAVAILABLE:
                 self._leader = url

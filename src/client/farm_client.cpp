@@ -19,6 +19,7 @@ using namespace std::chrono_literals;
 
 constexpr auto kConnectTimeout = 10s;  // The probe ends the wait for one that is gone.
 constexpr auto kAnswerTimeout = 40s;   // A leader answers within half a minute.
+constexpr auto kLeastAnswerTime = 2s;  // With no patience left, a question is still worth asking.
 constexpr auto kProbeInterval = 600ms;
 constexpr auto kProbeTimeout = 2s;
 constexpr auto kLongestProbe = 8s;
@@ -78,13 +79,14 @@ pb::ApiResponse FarmClient::ask_the_leader(const pb::ApiRequest& request) {
   Clock::time_point start = Clock::now();
   std::set<std::string> troubles;
   for (size_t tries = 1;; ++tries) {
-    pb::ApiResponse response = ask_once(request, time_to_answer(Clock::now() - start));
+    pb::ApiResponse response = ask_once(request, time_to_answer(request, Clock::now() - start));
     if (response.status() != pb::ApiResponse::UNAVAILABLE) return response;
     if (!response.backups().empty()) start = Clock::now();  // That backup is getting on.
     if (troubles.size() > 2 * options_.farm.coordinators.size()) troubles.clear();
     troubles.insert(response.message());
     const Seconds waited = Clock::now() - start;
-    if (tries <= options_.farm.coordinators.size() && time_to_answer(waited) > 0s) continue;
+    if (tries <= options_.farm.coordinators.size() && time_to_answer(request, waited) > 0s)
+      continue;
 
     const std::string trouble =
         fmt::format("the farm has not answered for {} ({})", format_duration(waited.count()),
@@ -95,9 +97,12 @@ pb::ApiResponse FarmClient::ask_the_leader(const pb::ApiRequest& request) {
   }
 }
 
-std::chrono::milliseconds FarmClient::time_to_answer(Seconds waited) const {
+std::chrono::milliseconds FarmClient::time_to_answer(const pb::ApiRequest& request,
+                                                     Seconds waited) const {
   if (!options_.patience) return kAnswerTimeout;
-  const Seconds left = *options_.patience + options_.grace - waited;
+  Seconds left = *options_.patience + options_.grace - waited;
+  if (route_of(request).method == "GET")
+    left = std::min(left, std::max<Seconds>(*options_.patience - waited, kLeastAnswerTime));
   return std::chrono::ceil<std::chrono::milliseconds>(std::min<Seconds>(left, kAnswerTimeout));
 }
 
@@ -192,7 +197,7 @@ bool FarmClient::is_suspect(const std::string& url) {
 }
 
 pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
-  return ask_once(request, time_to_answer({}));
+  return ask_once(request, time_to_answer(request, {}));
 }
 
 // A gateway that fails may only be cut off from the worker, so the others are tried too.

@@ -36,7 +36,8 @@ class FarmClient {
     std::optional<Seconds> patience;  // How long a call goes on trying; by default, for ever.
     // Told now and then why a call is taking long.
     std::function<void(const std::string&)> on_trouble = [](const std::string&) {};
-    // How much longer than its patience a call waits for a coordinator that is alive but late.
+    // How much longer than that a request with a body is waited for, while its coordinator is
+    // alive. To give up on a change would leave it open whether the farm makes it.
     Seconds grace{28};
   };
 
@@ -71,7 +72,7 @@ class FarmClient {
   using Presence = CoordinatorProbe::Presence;
 
   pb::ApiResponse ask_the_leader(const pb::ApiRequest& request);
-  std::chrono::milliseconds time_to_answer(Seconds waited) const;
+  std::chrono::milliseconds time_to_answer(const pb::ApiRequest& request, Seconds waited) const;
   pb::ApiResponse ask_once(const pb::ApiRequest& request, std::chrono::milliseconds timeout);
   pb::ApiResponse ask_at(const std::string& url, const pb::ApiRequest& request,
                          std::chrono::milliseconds timeout);

@@ -170,6 +170,25 @@ TEST(FarmClient, GivesUpOnALeaderThatAnswersOnlyItsProbes) {
   EXPECT_THROW(ask_for_job(farm), RefusedForNow);
 }
 
+TEST(FarmClient, GivesUpAQuestionWhenItsPatienceEndsButHearsOfAChange) {
+  using namespace std::chrono_literals;
+  FakeCoordinator silent([](const pb::ApiRequest& request) {
+    return request.has_leader() ? std::optional(lead(request)) : std::nullopt;
+  });
+  FarmClient farm({.farm = {{silent.url()}}, .patience = 1s, .grace = 1h});
+  const auto start = FarmClient::Clock::now();
+  EXPECT_THROW(ask_for_job(farm), RefusedForNow);
+  EXPECT_LT(FarmClient::Clock::now() - start, 28s);
+
+  FakeCoordinator late([](const pb::ApiRequest& request) {
+    if (request.has_cancel()) std::this_thread::sleep_for(2500ms);
+    return lead(request);
+  });
+  pb::ApiRequest change;
+  change.mutable_cancel()->set_job(7);
+  EXPECT_NO_THROW(FarmClient({.farm = {{late.url()}}, .patience = 0s}).call(change));
+}
+
 TEST(FarmClient, WaitsPastItsPatienceForALeaderThatIsOnlyLate) {
   using namespace std::chrono_literals;
   FakeCoordinator leader([](const pb::ApiRequest& request) {

@@ -24,7 +24,8 @@ CLI::Option* FarmOption::add_to(CLI::App& command) {
   };
   add_parsed_option(command, "--patience", take,
                     "Exit 75 once the farm has not answered for this long (default: 30, and no "
-                    "limit while waiting for a job)")
+                    "limit while waiting for a job). A change or an upload that the farm is "
+                    "working on gets 28 s more")
       ->type_name("SECONDS");
   return farm;
 }

@@ -160,6 +160,9 @@ class Client(PipelineTest):
                 farm = self.connect(file, patience)
                 farm._exchange = time_out
                 self.assertRaises(ferry.RefusedForNow, farm.status)
+                self.assertTrue(patience < sum(spent) <= patience + 4, (patience, sum(spent)))
+                spent.clear()
+                self.assertRaises(ferry.RefusedForNow, farm.call, "POST", "/v1/jobs/1/cancel", {})
                 self.assertTrue(patience < sum(spent) <= patience + 30, (patience, sum(spent)))
 
 
