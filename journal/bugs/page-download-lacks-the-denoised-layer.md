@@ -8,10 +8,11 @@
 
 **Cause.** From reading the code: `--denoise` is an option of the client's delivery, so the job has only the layers that guide it, and the page cannot tell.
 
-**Fix.** The download is the file of `ferry wait JOB`, as the manual promises, and that has no such layer either. What was wrong was the silence. For any job with the two guiding layers, the page now says so under its button, with the command that adds the layer. The page still does not denoise.
+**Fix.** The plain download is the file of `ferry wait JOB`, which has no such layer either. At first the page only said so. A finished job with the two guiding layers now has a second button,
+which has the workers denoise it through the API that `ferry wait --denoise` uses, and joins their tiles. If no worker can, it says so, with the command. A viewer's token is refused.
 
-**Test.** `system.page_truth.Downloads.test_the_page_says_how_to_get_the_denoised_layer_that_a_download_lacks`.
+**Test.** `system.page_truth.Downloads.test_a_denoised_download_is_the_file_of_ferry_wait`, and `test_the_page_says_if_no_worker_can_denoise`. An image of one block is equal bit for bit. With more, only the denoised layer may differ, by under 1%, since the page takes its exposure from proofs.
 
-**Cost.** None.
+**Cost.** The page repeats the client's rules for a block's size and for the exposure. It asks four workers at a time, so a large frame takes longer than with the command.
 
 **Attempts to break it.** None yet by anyone but its author.

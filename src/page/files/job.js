@@ -2,6 +2,7 @@
 // try supersedes the job, the view goes on to that one.
 
 import {Refusal, ask, complain, lookAtFarm, poll} from './api.js';
+import {downloadDenoised} from './denoised_download.js';
 import {facts, h, meter, show} from './dom.js';
 import {download} from './download.js';
 import {Film, Grid, TILE_SIDE} from './film.js';
@@ -230,7 +231,7 @@ class JobView {
             'Scroll to zoom, drag to move, ? for keys'));
   }
 
-  async #download() {
+  async #download(kind = 'download', fetchFile = download) {
     const failed = new AbortController();
     const tell = (progress) => {
       this.#downloaded = progress;
@@ -238,24 +239,18 @@ class JobView {
     };
     tell({share: 0});
     // It goes on if the view is left.
-    await asErrand('download', this.#job.job, download(this.#job, this.#grid, failed.signal, tell)).catch(complain);
+    await asErrand(kind, this.#job.job, fetchFile(this.#job, this.#grid, failed.signal, tell)).catch(complain);
     failed.abort();
     tell(null);
-  }
-
-  // A job does not know of `--denoise`, which only gives it these two layers.
-  #noteOnDownload() {
-    const job = this.#job;
-    if (this.#downloaded?.holdup) return `the download waits: ${this.#downloaded.holdup}`;
-    const isGuided = ['albedo', 'normal'].every((layer) => job.layers.includes(layer));
-    return isGuided && hasImage(job) && job.progress > 0 ?
-        `a download has no denoised layer. \`ferry wait ${job.job} --denoise -o FILE\` adds it` : '';
   }
 
   #showPanel() {
     const job = this.#job;
     const linkTo = (number) => h('a', {class: 'link', href: `#/jobs/${number}`}, `Job ${number}`);
     const isDownloading = this.#downloaded !== null;
+    const holdup = this.#downloaded?.holdup;
+    // A job does not know of `--denoise`, which only gives it these two layers.
+    const isGuided = ['albedo', 'normal'].every((layer) => job.layers.includes(layer));
     const rays = Number(job.counters?.rays ?? 0);
     show(this.#main.querySelector('aside'),
         h('h1', {}, `Job ${job.job}`, badge(job)),
@@ -268,7 +263,9 @@ class JobView {
             {class: 'primary', disabled: isDownloading, onclick: () => this.#download()},
             isDownloading ? `Fetching ${percent(this.#downloaded.share)}` :
                 job.state === 'DONE' ? 'Download EXR' : 'Download EXR so far')),
-        h('p', {id: 'download', class: 'dim'}, sentence(this.#noteOnDownload())),
+        h('div', {}, job.state === 'DONE' && isGuided && h('button',
+            {disabled: isDownloading, onclick: () => this.#download('denoise', downloadDenoised)}, 'Download denoised EXR')),
+        h('p', {id: 'download', class: 'dim'}, sentence(holdup ? `the download waits: ${holdup}` : '')),
         facts([
           ['Artist', job.artist],
           ['Frame', `${this.#grid.width} × ${this.#grid.height}`],

@@ -7,7 +7,8 @@ const ANSWER_MS = 3000;
 // A move that has not ended the page by then has hung, or been stopped.
 const MOVE_MS = 15000;
 const ERRANDS = new Map(Object.entries({pause: 'the pause of', resume: 'the resumption of',
-  priority: 'the new priority of', cancel: 'the cancellation of', download: 'the download of'}));
+  priority: 'the new priority of', cancel: 'the cancellation of', download: 'the download of',
+  denoise: 'the denoised download of'}));
 
 // The view's settings, by name.
 let settings = new URLSearchParams(location.search);

@@ -193,15 +193,38 @@ class Downloads(PageTest):
         self.ferry("preview", job, "-o", "whole.exr")
         self.assertTrue(download.read_bytes() == (self.folder / "whole.exr").read_bytes())
 
-    def test_the_page_says_how_to_get_the_denoised_layer_that_a_download_lacks(self):
-        self.wheel_python("denoiser")
-        self.set_up(1)
-        self.ferry("submit", "harbor", *SMALL, "--denoise", "-o", "out.exr")
-        [job] = self.job_numbers()
+    def ask_for_the_denoised(self, *frame):
+        job = self.finished_job(*frame, "--denoise")
         self.browser.open(self.url, f"jobs/{job}")
-        self.browser.press("Download EXR")
-        self.ferry("wait", job, "-o", "waited.exr")
-        self.assert_same_image(self.await_download(job), "waited.exr")
-        self.browser.await_text("#download", "no denoised layer")
-        self.ferry(*self.browser.texts("#download code")[0].replace("FILE", "advised.exr").split()[1:])
-        self.assertIn("denoised.R", read_exr(self.folder / "advised.exr").channels)
+        self.browser.press("Download denoised EXR")
+        return job
+
+    def test_a_denoised_download_is_the_file_of_ferry_wait(self):
+        self.wheel_python("denoiser")
+        self.set_up(2, memory="512MB")
+        job = self.ask_for_the_denoised("--resolution", "70x40", "--spp", 2, "--aovs", "cryptomatte")
+        self.ferry("wait", job, "--denoise", "-o", "waited.exr")
+        self.assert_same_image(self.await_download(f"{job}-denoised"), "waited.exr")
+
+        # It has two blocks, and the page is told that the first worker that it asks has failed.
+        self.browser.run("""
+            const ask = window.fetch;
+            let failed;
+            window.fetch = async (url, options) => {
+              const worker = /denoise$/.test(url) && JSON.parse(options.body).worker;
+              if (!worker || worker !== (failed ??= worker)) return ask(url, options);
+              return new Response(JSON.stringify({status: 'FAILED', message: 'no answer'}), {status: 500});
+            };""")
+        self.write("shot.json", json.dumps({"resolution": [300, 80], "crop": [5, 9, 290, 70], "spp": 2, "half_floats": True}))
+        job = self.ask_for_the_denoised("--shot", "shot.json")
+        self.ferry("wait", job, "--denoise", "-o", "waited.exr")
+        got, waited = read_exr(self.await_download(f"{job}-denoised")), read_exr(self.folder / "waited.exr")
+        self.assertEqual(list(got.channels), list(waited.channels))
+        for name in waited.channels:
+            error = abs(got[name] - waited[name]).mean()
+            self.assertLessEqual(error, 0.01 * waited[name].mean() if name.startswith("denoised") else 0, name)
+
+    def test_the_page_says_if_no_worker_can_denoise(self):
+        self.set_up(1)
+        job = self.ask_for_the_denoised(*SMALL)
+        self.browser.await_text("#refusal", f"ferry wait {job} --denoise")
