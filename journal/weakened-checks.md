@@ -76,3 +76,26 @@ So are the tests of layers, cut-outs, a nearly full disk, stored oddities and th
 | The fuzzers' workers have 2 MB, for 512 KB | No assertion changed, but lies may now meet full queues and evictions less often. That was not measured |
 
 By reading, `ProbeShots.UseEveryValueOfEachChoice` is stricter: it finds its four former choices, and any other. The wire fuzzer's 30 s, for 4, weakens nothing, since a run with lies never had to finish its frame.
+
+## What came of that reading
+
+A third reader, who had written none of them, ran each of these. What was changed here has had no other reader.
+
+| Check | Now |
+|---|---|
+| 9 | The 5 s are back, from the submit, beside the two newer demands. The former drew its frame from the timeline, and two of ten such frames took over 5 s. So the frame is now fixed, and of middling size. It takes 1.7 to 2.8 s over ten start times, and 6.4 s with the backoff planted again |
+| 15 | Every way of moving is back at 64 samples and the former limit, but for two streaks, which miss it by noise: 0.039 and 0.031, for 0.03. They keep 128 samples, and at 64 must have an RMS under 0.017 and no bias over 0.01, in ten seeds |
+| 18 | The former speeds are back in their order, to a tenth, with the recovery from 0.3. That is read 8 s after the straggler's relief ends, since it has no work until then |
+| `damaged_blob_test` | A new test makes every cut at a section's end, in all of d44ac740's indexes and regions. Exactly 8 and 618 may open, as they do today. The former's demand that none opens is wrong for formats with optional sections |
+| Tiny relights | On four workers each edit must reuse hits with one of up to 30 seeds, and every frame must be exact. The former demanded it of one seed, which is up to the scheduler. One worker must still reuse every time |
+
+Rows 13, 14 and 19, and the fuzzers' memory, stay as they were. No check showed a bug.
+
+## Three later changes
+
+| Check | Verdict |
+|---|---|
+| `LastingFault.AWorkerWhoseLinkCrawls` took a relative limit, for 10 s | Less strict in kind: it repeated a frame whose pages and hits the workers had, and its limit could reach 47 s. The former did depend on its draw: ten frames took 2.9 to 9.6 s, and two that were tried again with the link mended took as long. The 10 s are back, for a new frame that is fixed. That takes 2.9 to 4.3 s over ten start times, and fails if the worker is not left out |
+| The history checker lets a `done` job be unstored during a move | Sound, by reading. The manual says that nothing is `stored` until it has been found in the new place. `moves_complete` ends the excuse after 120 s, and all workers are then destroyed and every image is checked |
+| It lets a job expire after a squeeze has begun | Sound, by reading. The job must still have had `keep-images` and its stated time, which is the promise. As with a hoard, the excuse does not end with the squeeze, so it would miss a later expiry that was allowed in time but needless |
+| `Browser.double_click` states its count | As strict, by reading. Chromium still finds the element under the point, and makes both clicks and the `dblclick` itself. The driver's own was no double click on a slow browser. The final's button ignores a second click by that count, so its test would pass without `isSendingFinal` |

@@ -104,6 +104,37 @@ TEST(DamagedBlob, OfAReleasedFormatIsRefusedOrHarmless) {
   EXPECT_GE(tried.size(), 8);
 }
 
+// The cuts that the last test leaves out, in every blob of d44ac740. Those that open leave an index
+// with all but its optional sections, or a region whose sections need none of those that are gone.
+TEST(DamagedBlob, ThatIsCutAtASectionsEndIsRefusedUnlessItIsWhole) {
+  int indexes = 0;
+  int regions = 0;
+  const std::filesystem::path folder = std::filesystem::path(FERRY_RELEASED) / "d44ac740";
+  for (const auto& file : std::filesystem::recursive_directory_iterator(folder)) {
+    if (!BlobId::parse(file.path().filename().string())) continue;
+    const Bytes blob = read_file(file);
+    const bool is_index = text_of(blob).starts_with("FerryIx7");
+    if (!is_index && !text_of(blob).starts_with("FerryRg5")) continue;
+    for (const size_t end : ends_of_sections(blob)) {
+      if (end == blob.size()) break;
+      const Bytes start(blob.begin(), blob.begin() + static_cast<ptrdiff_t>(end));
+      try {
+        if (is_index) {
+          EXPECT_EQ(SceneIndex(start, "the-blob").counts().triangles,
+                    SceneIndex(blob, "whole").counts().triangles);
+        } else {
+          const Region region(start, "the-blob");
+        }
+        ++(is_index ? indexes : regions);
+      } catch (const BadInput& error) {
+        EXPECT_THAT(error.what(), ::testing::HasSubstr("the-blob"));
+      }
+    }
+  }
+  EXPECT_EQ(indexes, 8);
+  EXPECT_EQ(regions, 618);
+}
+
 TEST(DamagedBlob, ThatIsBiggerThanTheIndexSaysIsRefused) {
   const BakedScene scene({{lumpy_ball(1, 8)}}, {});
   const BakedScene bigger({{lumpy_ball(1, 16)}}, {});

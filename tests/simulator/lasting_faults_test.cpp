@@ -202,8 +202,6 @@ TEST_F(LastingFault, AWorkerWhoseLinkCrawlsIsLeftOutUntilItIsMended) {
     const pb::FarmInfo farm = ask_about_the_farm();
     return *std::ranges::find(farm.workers(), worker(0).name, &pb::WorkerInfo::name);
   };
-  // Frames are drawn at random, and some take over 10 s on a sound farm, so the first is repeated.
-  const auto usual_time = std::chrono::ceil<Duration>(1s * (job_.ended_at() - job_.submitted_at()));
   farm_.network.slow_lines[worker(0).name] = {30 * kKilobyte};
   EXPECT_TRUE(finishes_a_new_scene(2min));
   ASSERT_TRUE(run_until([&] { return info().slow(); }, 30s));
@@ -211,8 +209,9 @@ TEST_F(LastingFault, AWorkerWhoseLinkCrawlsIsLeftOutUntilItIsMended) {
   run_for(2min);
   EXPECT_TRUE(info().slow());
   EXPECT_FALSE(info().drained());
+  Random random(4);  // A frame of middling size, since the largest take 10 s on a sound farm.
   EXPECT_TRUE(
-      finishes(place(orders_.emplace_back("ann/again", orders_[0])), usual_time * 3 / 2 + 2s));
+      finishes(place(orders_.emplace_back("ann/new", toy_scenes().front(), 12, 8, random)), 10s));
   farm_.network.slow_lines.clear();
   EXPECT_TRUE(run_until([&] { return !info().slow(); }, 3min));
   EXPECT_EQ(elections(), 0);

@@ -383,7 +383,8 @@ TEST_F(Stalls, AWorkerThatWasCutOffDoesNotWaitOutTheBackoffOfItsCallsForPages) {
       cut.from.erase(caller->name);
     }
   };
-  order();
+  Random random(4);  // A frame of middling size, since the largest take over 5 s on a sound farm.
+  place(orders_.emplace_back("ann/0", toy_scenes().front(), 12, 8, random));
   ASSERT_TRUE(run_until([&] { return !farm_.network.cuts.empty(); }, 25s));
   farm_.network.meddler = nullptr;
   run_for(37s);
@@ -402,7 +403,9 @@ TEST_F(Stalls, AWorkerThatWasCutOffDoesNotWaitOutTheBackoffOfItsCallsForPages) {
     EXPECT_TRUE(finishes(artist, 2s));
     return seconds(timeline_.now() - began);
   };
+  const Time submitted = timeline_.now();
   const double after_the_cut = time_the_frame("ann/again");
+  EXPECT_LT(timeline_.now() - submitted, 5s);
   run_for(1min);
   EXPECT_LT(after_the_cut, time_the_frame("ann/later") + 2);
 }

@@ -117,16 +117,22 @@ class SharedFarmTest(FarmTest):
         self.addCleanup(self.show_logs_if_failed, self.farm)
 
     def assert_edits_reuse_hits(self, scene, shots):
-        """Several workers reuse the hits of a tiny frame only by chance, since its few pieces go to
-        whoever is ready first. So they must give the right bits, and a lone worker must also reuse."""
+        """A lone worker must reuse the hits at every edit. Several reuse those of a tiny frame two times
+        in three, since its few pieces go to whoever is ready first, so each edit must with one of 30 seeds."""
         def reuses(shot):
             frame = (scene, "--shot", self.write_shot(**shot))
             self.ferry("render", *frame, "-o", "alone.exr")
             return self.assert_farm_renders(frame, "alone.exr")["reused_rays"] > 0
 
         self.use_farm("on")
-        first, *_ = map(reuses, shots)
-        self.assertFalse(first)
+        never = set(range(1, len(shots)))
+        for seed in range(30):
+            reused = {step for step, shot in enumerate(shots) if reuses(shot | {"seed": seed})}
+            self.assertNotIn(0, reused)
+            never -= reused
+            if not never:
+                break
+        self.assertEqual(never, set())
         self.farm = None
         self.start_farm(1, replicas="on")
         self.assertEqual([reuses(shot) for shot in shots], [False] + [True] * (len(shots) - 1))

@@ -146,12 +146,19 @@ TEST_F(SpeedsTest, AWeightFollowsALargeDifferenceAndNoSmallOne) {
   }
 }
 
-TEST_F(SpeedsTest, AWeightFallsAgainToThatOfAStraggler) {
-  for (const double speed : {0.5, 0.3}) {
+TEST_F(SpeedsTest, AWeightFallsAgainToThatOfAStragglerAndRecovers) {
+  for (const auto& [speed, weight] :
+       {std::pair(0.7, 1.0), {0.5, 0.5}, {0.4, 0.5}, {0.7, 0.5}, {0.3, 0.3}}) {
     habits_[3] = {speed * Habit{}.speed, 1};
-    EXPECT_EQ(run(8s).contains(3), 3 * speed < 1);
-    EXPECT_NEAR(speeds_.weight(3), speed, 0.1 * speed);
+    EXPECT_EQ(run(8s), 3 * speed < 1 ? std::set<WorkerNumber>{3} : std::set<WorkerNumber>{});
+    EXPECT_NEAR(speeds_.weight(3), weight, 0.1 * weight) << speed;
   }
+  // A straggler gets no work, and so shows no speed, until its relief ends.
+  habits_[3] = {0.9 * Habit{}.speed, 1};
+  for (const Instant end = now_ + 1min; speeds_.is_straggler(3, now_); run(400ms))
+    ASSERT_LT(now_, end);
+  EXPECT_TRUE(run(8s).empty());
+  EXPECT_NEAR(speeds_.weight(3), 1, 0.1);
 }
 
 TEST_F(SpeedsTest, NeverRelievesMuchOfAFarmThatNeedsItsMemory) {

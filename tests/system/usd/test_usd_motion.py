@@ -24,6 +24,8 @@ from usd_stages import BINDS, at, bound, material, prim, shader
 # In pixels. A card that follows SLIDE goes two units while the shutter is open.
 SLIDING = 16 + 32 * TIMES
 TURNING_BACK = 32 + 16 * abs(2 * TIMES - 1)
+UNEVEN_KEYS = {1.75: 0, 1.9135: 1, 2.25: 0}
+TURNING_EARLY = 32 + 16 * numpy.interp(TIMES, [0, 0.327, 1], [0, 1, 0])
 THERE_AND_BACK = {1.75: 1, 2: 0, 2.25: 1}
 SPEED = 4 * 24  # Of SLIDE, for a second.
 FALLING = 32 + 64 * (TIMES - 0.5) ** 2
@@ -164,8 +166,16 @@ class MotionTest(CameraTest):
             self.picture(stage, *options, **shot), covered(middles - 4, middles + 4)
         )
 
+    def assert_little_noise_and_no_bias(self, baked, middles, **shot):
+        """For a streak whose noise at 64 samples reaches the limit of `assert_streak`."""
+        rows = [self.picture(baked, seed=seed, **shot)[29:35] for seed in range(10)]
+        expected = covered(middles - 4, middles + 4)
+        errors = (numpy.concatenate(rows) - expected)[:, expected > 0]
+        self.assertLess(numpy.sqrt((errors**2).mean()), 0.017)
+        numpy.testing.assert_allclose(errors.mean(axis=0), 0, atol=0.01)
+
     def picture(self, stage, *options, **shot):
-        return super().picture(stage, "--threads", 1, *options, **{"spp": 128} | shot)
+        return super().picture(stage, "--threads", 1, *options, **{"spp": 64} | shot)
 
 
 class Coverage(MotionTest):
@@ -193,19 +203,13 @@ class Coverage(MotionTest):
             rigged(sampled("float3[] translations", rows)),
         ):
             self.assert_streak(self.staged(mover), TURNING_BACK)
-        self.assert_streak(
-            self.staged(morphing({1.75: 0, 1.9135: 1, 2.25: 0})),
-            32 + 16 * numpy.interp(TIMES, [0, 0.327, 1], [0, 1, 0]),
-        )
+        self.assert_streak(self.staged(morphing(UNEVEN_KEYS)), TURNING_EARLY, spp=128)
 
     def test_64_samples_give_a_streak_with_little_noise_and_no_bias(self):
         steps = {time: (x, 0, 0) for time, x in THERE_AND_BACK.items()}
-        self.ferry("bake", self.staged(card(0.25, moved(steps))), "-o", "baked")
-        rows = [self.picture("baked", spp=64, seed=seed)[29:35] for seed in range(10)]
-        expected = covered(TURNING_BACK - 4, TURNING_BACK + 4)
-        errors = (numpy.concatenate(rows) - expected)[:, expected > 0]
-        self.assertLess(numpy.sqrt((errors**2).mean()), 0.017)
-        numpy.testing.assert_allclose(errors.mean(axis=0), 0, atol=0.01)
+        for name, mover, middles in ("card", card(0.25, moved(steps)), TURNING_BACK), ("morph", morphing(UNEVEN_KEYS), TURNING_EARLY):
+            self.ferry("bake", self.staged(mover), "-o", name)
+            self.assert_little_noise_and_no_bias(name, middles)
 
     def test_a_slow_copy_keeps_its_course_beside_a_fast_one(self):
         rows = {time: [(x, 0, 0), (0, 1000 * time, 0)] for time, x in THERE_AND_BACK.items()}
@@ -396,7 +400,8 @@ class Shutters(MotionTest):
         numpy.testing.assert_array_equal(
             self.picture("baked", shutter=0.25), self.picture(stage, shutter=0.25)
         )
-        self.assert_streak("baked", 32 + 16 * TIMES, shutter_range=[0.5, 1])
+        self.assert_streak("baked", 32 + 16 * TIMES, shutter_range=[0.5, 1], spp=128)
+        self.assert_little_noise_and_no_bias("baked", 32 + 16 * TIMES, shutter_range=[0.5, 1])
         self.assert_box(
             self.picture("baked", shutter=0, aovs=["motion"]), 28, 28, 36, 36
         )
