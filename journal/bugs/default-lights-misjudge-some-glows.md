@@ -1,6 +1,6 @@
 # Some glows still turn the default lights on or off wrongly
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** its test.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its test.
 
 **How it showed.** A set that is lit only by a textured glow, or by one that is never above 1, gets the default lights at the frames where that is off. A set whose only lamp moves, but always has a scale of zero, gets none and is black.
 
@@ -8,6 +8,13 @@
 
 **Cause.** Other frames are [judged by the materials' values alone](faded-glow-turns-default-lights-on.md). The true test needs a glow's area and its texture, which only a baked frame has.
 
-**Fix.** None yet. To count every glow that changes would blacken a model with a blinking ornament. Until then, give the shot a list of `lights`.
+**Fix.** The importers list the frames at which a glow that fades, blinks or shrinks is at its brightest. A file that would get the default lights is read at the first four of those, with no bake, and its emitters are measured there by the usual test (`EmissionMeter`).
+To count every glow that changes would have blackened a model with a blinking ornament. A lamp is no longer counted if its scale, or one above it, leaves it no area at any key.
 
-**Test.** `test_a_dim_or_textured_glow_that_fades_brings_none` and `test_a_bulb_that_never_has_a_size_is_no_lamp` of `system.usd_lasting_defaults.DefaultLights`, marked as expected to fail.
+A glow is still judged frame by frame if it is enough only at some other frame: where several peak together, say, or where a spline or a sequence of images drives it.
+
+**Test.** `system.usd_lasting_defaults.DefaultLights`, and `system.gltf_bystanders.Bystanders`.
+
+**Cost.** A frame that would get the default lights, of a file that has such a glow, has the file read up to four more times. Any other is read once.
+
+**Attempts to break it.** None yet by anyone but its author.

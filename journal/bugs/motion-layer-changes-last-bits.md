@@ -1,6 +1,6 @@
 # The layer `motion` changes the beauty's last bits, if the source has no shutter
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** `break-pictures/motion_layer_changes_the_beauty`.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `break-pictures/motion_layer_changes_the_beauty`.
 
 **How it showed.** With a moving lamp every pixel had other noise, by up to 0.024 at 4 spp. With a moving box 1.8% differ, by 2e-7.
 
@@ -8,24 +8,30 @@
 
 **Cause.** For [its vectors](sharp-frame-has-no-vectors.md) the source is read with motion. The light tree bounded each light's whole course, and what moves is traced with other roundings.
 
-**Fix.** In part. A shot that shows only the shutter's start takes its lights and its baked glows as still ones, and a deforming triangle starts with a still one's normals.
-With and without the layer, at 4 spp:
+**Fix.** A source that is read only for vectors is now read as its still is, and what moves is given a *drift*: the pace that it starts with, in one straight span.
 
-| What moves | Values that differed | Now | By up to |
-|---|---|---|---|
-| A rectangle, a ball or a sun | 1%, 2% and 17% | None | |
-| A smooth mesh that deforms | 5% | None | |
-| The camera, an instance, a flat mesh that deforms | None | None | |
-| A mesh or a curve of under 2,048 points, as a whole | 17% and 11% | The same | 1e-6 |
-| A ball that glows | 99%, by up to 0.26 | 43% | 0.02 |
-| A cut-out | Not measured | 29% | Other noise |
+| What differed from the still | With a drift |
+|---|---|
+| A small mesh or curve that moved became an instance, which rounds otherwise | It stays where it is, and each vertex has its pace |
+| Ids were hashes of a whole course, and they order the light table and seed a cut-out | Triangles, curves, instances and prototypes are named by their start |
+| Dicing, welding and the cutting of curves looked at every key | They look at the first |
+| A key of no size kept a trace, and a light was reshaped to follow its course | The start is taken as it is |
+| A glow that moved had more slack for its shadow rays | It is listed as a still one |
+| Velocity fields smeared a volume, though they give no vectors | They are not read |
+| The default camera framed the whole course | It frames the bounds as the shutter opens |
+| A stage that turns its blur off was shown at the middle of its own shutter | That shutter opens on the frame |
+| A `motion` that a shot states was no longer blurred | The source is then read as a still |
 
-A small mesh is an instance only if it moves within the shutter. To make it one in every still was built and timed: 5,000 moving cubes took 15.2 and 16.0 s of CPU for 13.4 and 12.1.
-It was dropped, since every still of an animation would pay that and change its own last bits, and the last two rows would remain. Those come of ids, which are hashes of a thing's whole course, and which order the light table and seed a cut-out.
-Dicing and the cutting of curves look at every key too. So equal bits need the vectors to come from a second scene, beside the still one. Vectors of zero were worse, so that fix stays.
+A drift follows no turn, so a scene that was baked with one refuses a `shutter`, as the still's bake does.
 
-**Test.** `system.usd_bystanders.Vectors`, whose test of the box is marked as expected to fail.
+Two other ways were weighed. To make every small mover an instance in stills too was built and timed: 5,000 moving cubes took 15.2 and 16.0 s of CPU for 13.4 and 12.1, and glows and cut-outs still differed.
+To take the vectors from a second scene would hold by construction, but a job has one scene.
 
-**Cost.** A sharp frame of moving lights or glows has other noise than before.
+So it does not hold by construction. By the code, noise may still differ for a glow or a cut-out that deforms and whose material reads more than two sets of primvars, since their tables are cut by the count of keys.
+A default camera may stand a little farther back if an instance deforms.
 
-**Attempts to break it.** An independent tester reports: Seven kinds of moving or growing light kept their mean brightness with the layer.
+**Test.** `system.usd_sharp_vectors`, `system.usd_bystanders.Vectors`, and `test_the_layer_of_motion_changes_no_bit` of `system.gltf_bystanders.Bystanders`.
+
+**Cost.** A sharp frame with vectors has the noise of one without. A push of a glTF file that has no camera reads every mesh if the layer is asked for.
+
+**Attempts to break it.** An independent tester reported of an earlier, partial fix that seven kinds of moving or growing light kept their mean brightness. Of this one, none yet by anyone but its author.

@@ -8,7 +8,7 @@
 
 **Cause.** [The search for a lamp at any frame](faded-glow-turns-default-lights-on.md) counted every shader of every bound material.
 
-**Fix.** It follows the surface that is drawn, and passes over idle prototypes. What never changes is judged only by what is baked. [Some cases remain](default-lights-misjudge-some-glows.md).
+**Fix.** It follows the surface that is drawn, and passes over idle prototypes. What never changes is judged only by what is baked. [Other cases](default-lights-misjudge-some-glows.md) were fixed later.
 
 **Test.** `system.usd_lasting_defaults.DefaultLights`, and `test_a_still_lamp_that_has_no_size_leaves_the_default_lights_on` of `system.gltf_bystanders.Bystanders`.
 

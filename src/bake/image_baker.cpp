@@ -22,6 +22,8 @@ TexelImage decode(const ImageSource& source) {
   return image;
 }
 
+}  // namespace
+
 float estimate_mean(const TexelImage& image) {
   constexpr int kSamples = 1024;
   // The samples may have missed what is bright.
@@ -34,8 +36,6 @@ float estimate_mean(const TexelImage& image) {
   }
   return max(kLeast, mean);
 }
-
-}  // namespace
 
 void ImageBaker::add(ImageSource source, AssetKind kind) {
   const AssetKey key = source.key;

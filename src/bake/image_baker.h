@@ -10,6 +10,9 @@
 
 namespace ferry {
 
+// Roughly the mean of its colour, and above zero.
+float estimate_mean(const TexelImage& image);
+
 // Bakes a scene's textures and masks. They stay undecoded until the importer has freed its memory.
 class ImageBaker {
  public:

@@ -43,7 +43,7 @@ uint64_t Inventory::light_share() const {
 void Inventory::close_prototypes() {
   for (auto& [key, table] : prototype_lights_) {
     survey_.prototypes().at(key).baked.lights = table.take();
-    survey_.prototypes().at(key).baked.light_motions = table.take_motions();
+    if (!survey_.drifts()) survey_.prototypes().at(key).baked.light_motions = table.take_motions();
   }
   prototype_lights_.clear();
   const uint64_t size = min(survey_.counts().emissive_triangles, kMaxTableLights);
@@ -52,14 +52,27 @@ void Inventory::close_prototypes() {
   lights_.emplace(size, survey_.grid());
 }
 
+void Inventory::add(const UnplacedInstance& instance) {
+  SceneHull& hull = instance.is_animated ? *action_hull_ : *set_hull_;
+  instance.for_each_transform([&](const Transform& one) { hull.add(instance.prototype, one); });
+  if (!instance.drifts) return;
+  UnplacedInstance still = instance;
+  still.change = {};
+  survey_.settle(still, [&](const Instance& one) { add_opening_bounds(std::span(&one, 1)); });
+}
+
 void Inventory::add(std::span<const Instance> instances) {
+  add_opening_bounds(instances);
   for (const Instance& instance : instances)
     lights_->add(survey_.find(instance.prototype)->baked, instance);
 }
 
+// A light that drifts is listed as a still one, since one that moves is given more slack.
 void Inventory::add(std::span<const MovingInstance> instances) {
-  for (const MovingInstance& instance : instances)
-    lights_->add(survey_.find(instance.prototype)->baked, instance, instance.motion.change);
+  for (const MovingInstance& instance : instances) {
+    lights_->add(survey_.find(instance.prototype)->baked, instance,
+                 survey_.drifts() ? PoseChange{} : instance.motion.change);
+  }
 }
 
 SceneDescription Inventory::finish() {
@@ -85,7 +98,8 @@ SceneDescription Inventory::finish() {
           .light_anchors = lights_->take_anchors(),
           .has_motion = survey_.has_motion(),
           .light_motions = lights_->take_motions(),
-          .lasting_hull = std::move(of_set)};
+          .lasting_hull = std::move(of_set),
+          .opening_bounds = opening_bounds_};
 }
 
 }  // namespace ferry

@@ -26,6 +26,7 @@ class Inventory {
   template <LoosePrimitive T>
   void add(std::span<const T> primitives) {
     triangles_ += primitives.size();
+    add_opening_bounds(primitives);
     if (survey_.counts().emissive_triangles == 0) return;
     emissive_triangles_ += std::ranges::count_if(
         primitives, [&](const T& one) { return emits(survey_.materials[one.material]); });
@@ -34,10 +35,7 @@ class Inventory {
   void add(std::span<const Instance> instances);
   void add(std::span<const MovingInstance> instances);
   // As the source gave it. It is shown settled as well.
-  void add(const UnplacedInstance& instance) {
-    SceneHull& hull = instance.is_animated ? *action_hull_ : *set_hull_;
-    instance.for_each_transform([&](const Transform& one) { hull.add(instance.prototype, one); });
-  }
+  void add(const UnplacedInstance& instance);
   // Counts triangles that another process read. None of them may emit.
   void count(uint64_t triangles) { triangles_ += triangles; }
 
@@ -46,12 +44,28 @@ class Inventory {
 
  private:
   uint64_t light_share() const;
+  static Box opening_box(const auto& still) { return box_of(still); }
+  static Box opening_box(const LooseMovingTriangle& triangle) { return own_box(triangle.corners); }
+  static Box opening_box(LooseSegment segment) {
+    segment.points[1] = segment.points[0];
+    return is_collapsed(segment) ? Box{} : box_of(segment);
+  }
+  template <typename T>
+  void add_opening_bounds(std::span<const T> items) {
+    if (!survey_.drifts()) return;
+    Box bounds;
+    for (const T& item : items) bounds.add(opening_box(item));
+    const std::lock_guard lock(mutex_);
+    opening_bounds_.add(bounds);
+  }
 
   Survey& survey_;
   BakeBudget& budget_;
   std::map<AssetKey, LightTable> prototype_lights_;
   uint64_t prototype_light_memory_ = 0;
   std::optional<LightTable> lights_;
+  std::mutex mutex_;  // For the next.
+  Box opening_bounds_;
   std::atomic<uint64_t> triangles_ = 0;
   std::atomic<uint64_t> emissive_triangles_ = 0;
   std::unique_ptr<SceneHull> set_hull_ = survey_.begin_hull(false);

@@ -7,9 +7,11 @@ namespace ferry {
 
 MeshSpans::MeshSpans(const Mesh& mesh)
     : still_(mesh.triangles.size()), count_(static_cast<uint16_t>(mesh.later_keys.size())) {
-  if (count_ == 0) return;
+  const bool is_carried = mesh.drift.value_or(kNoRate) != kNoRate;
+  if (count_ == 0 && !is_carried) return;
+  if (mesh.drift) count_ = 1;
   hashes_.resize(mesh.positions.size());
-  std::vector<bool> moves(mesh.positions.size());
+  std::vector<bool> moves(mesh.positions.size(), is_carried);
   for (const MeshKey& key : mesh.later_keys) {
     const auto add = [&](std::span<const Vec3f> first, std::span<const Vec3f> later) {
       for (size_t vertex = 0; vertex < later.size(); ++vertex) {

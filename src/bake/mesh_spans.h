@@ -5,7 +5,7 @@
 namespace ferry {
 
 // Numbers the items that a mesh's triangles become: one for a triangle that stands still, and one
-// for each span of any other.
+// for each span of any other. A drift has one span.
 class MeshSpans {
  public:
   struct Item {

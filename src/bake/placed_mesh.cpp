@@ -25,7 +25,7 @@ PlacedMesh::PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTab
                                        material().network.facts().stores_hair)),
       keeps_second_uvs_(!mesh.second_uvs.empty() && material().needs_uvs(1)),
       normal_transform_(cofactors(transform.linear)),
-      strands_(mesh.strands, transform, material_, place) {
+      strands_(mesh.strands, transform, mesh.drift, material_, place) {
   check(place);
   spans_ = MeshSpans(mesh);
   majorants_ = mesh.voxels.majorants(material().fingerprint.low);
@@ -54,8 +54,8 @@ void PlacedMesh::check(const std::string& place) const {
     throw BadInput("{}: triangle {} has the vertex index {}, which is out of range: there are {}",
                    place, mesh_.first_index + index, last, vertices);
   }
-  const auto check_position = [&](Vec3f position) {
-    const Vec3d p = transform_.point(to_double(position));
+  const auto check_position = [&](Vec3f position, Vec3d shift = {}) {
+    const Vec3d p = transform_.point(to_double(position)) + shift;
     if (!is_in_range(p)) {
       throw BadInput("{}: a vertex lands at ({:g}, {:g}, {:g}), which is {}", place, p.x, p.y, p.z,
                      is_finite(p) ? fmt::format("beyond {:g}", kMaxCoordinate) : "not finite");
@@ -69,6 +69,7 @@ void PlacedMesh::check(const std::string& place) const {
   }
   for (size_t vertex = 0; vertex < vertices; ++vertex) {
     check_position(mesh_.positions[vertex]);
+    if (mesh_.drift) check_position(mesh_.positions[vertex], drift_of(vertex));
     if ((keeps_uvs_ && !is_usable(mesh_.uvs[vertex])) ||
         (keeps_second_uvs_ && !is_usable(mesh_.second_uvs[vertex]))) {
       throw BadInput("{}: a vertex has a texture coordinate that is not finite", place);
@@ -78,12 +79,21 @@ void PlacedMesh::check(const std::string& place) const {
 
 Hull PlacedMesh::hull() const {
   Hull hull = hull_of(mesh_, transform_);
+  if (mesh_.drift) return hull;
   for (const MeshKey& key : mesh_.later_keys) {
     for (const Vec3f position : key.positions)
       hull.push_back(transform_.point(to_double(position)));
     hull = hull_of(hull);
   }
   return hull;
+}
+
+Vec3d PlacedMesh::drift_of(size_t vertex) const {
+  const Vec3d start = to_double(mesh_.positions[vertex]);
+  const Vec3d carried = mesh_.drift.value_or(kNoRate).point(start);
+  if (mesh_.later_keys.empty()) return carried;
+  const Vec3d step = to_double(mesh_.later_keys[0].positions[vertex]) - start;
+  return carried + transform_.vector(step) * static_cast<double>(mesh_.later_keys.size());
 }
 
 uint32_t PlacedMesh::normal(Vec3f given) const {
@@ -143,6 +153,14 @@ UnroundedMovingTriangle PlacedMesh::moving_triangle(MeshSpans::Item item) const 
                                  .index = still.index,
                                  .material = still.material,
                                  .mesh = hash_of(still.mesh, item.span.count)};
+  if (mesh_.drift) {
+    result.corners = still.corners;
+    result.normals = {still.normals, still.normals};
+    result.mesh = still.mesh;
+    for (int corner = 0; const uint32_t vertex : vertices(item.triangle))
+      result.ends[corner++] = to_float(drift_of(vertex));
+    return result;
+  }
   for (int corner = 0; const uint32_t vertex : vertices(item.triangle)) {
     std::array<Vec3d, 2> places;
     for (size_t end = 0; end < 2; ++end) {

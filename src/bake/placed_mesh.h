@@ -16,7 +16,8 @@ class PlacedMesh {
   PlacedMesh(const Mesh& mesh, const Transform& transform, MaterialTable& materials,
              const std::string& place);
 
-  bool moves() const { return !mesh_.later_keys.empty() || mesh_.strands.keys > 1; }
+  bool moves() const { return !mesh_.later_keys.empty() || mesh_.strands.keys > 1 || is_carried(); }
+  bool drifts() const { return mesh_.drift.has_value(); }
   bool is_animated() const { return mesh_.is_animated; }
   size_t size() const { return spans_.size() + strands_.size() + bricks(); }
   size_t bricks() const { return mesh_.voxels.bricks.size(); }
@@ -49,7 +50,7 @@ class PlacedMesh {
       std::vector<T>& batch = batches.of<T>();
       if (batch.empty()) batch.reserve(min(size(), kRecordsInBatch<T>));
       batch.emplace_back(rounded(unrounded, origin)).material = material;
-      if (is_collapsed(batch.back())) batch.pop_back();
+      if (is_collapsed(batch.back()) || drifts_from_nothing(unrounded, origin)) batch.pop_back();
       if (batch.size() < kRecordsInBatch<T>) return;
       take(std::span<const T>(batch));
       batch.clear();
@@ -64,6 +65,18 @@ class PlacedMesh {
   LooseBrick brick(size_t index) const;
   uint32_t normal(Vec3f given) const;
   UnroundedMovingTriangle moving_triangle(MeshSpans::Item item) const;
+  bool is_carried() const { return mesh_.drift.value_or(kNoRate) != kNoRate; }
+  // How far it goes, if the mesh has a `drift`.
+  Vec3d drift_of(size_t vertex) const;
+  template <typename Unrounded>
+  bool drifts_from_nothing(const Unrounded& one, Vec3d origin) const {
+    if constexpr (std::is_same_v<Unrounded, UnroundedMovingTriangle>) {
+      return mesh_.drift &&
+             is_collapsed(rounded(UnroundedTriangle{.corners = one.corners}, origin));
+    } else {
+      return false;
+    }
+  }
 
   const Mesh& mesh_;
   MeshSpans spans_;

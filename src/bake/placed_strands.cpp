@@ -4,20 +4,33 @@
 #include "base/math/packing.h"
 
 namespace ferry {
+namespace {
+
+void require_in_range(Vec3d base, Vec3d offset, double radius, const std::string& place) {
+  if (is_in_range(abs(base + offset) + Vec3d{radius, radius, radius}) && is_in_range(offset))
+    return;
+  throw BadInput("{}: a curve reaches beyond {:g}", place, kMaxCoordinate);
+}
+
+}  // namespace
 
 PlacedStrands::PlacedStrands(const Strands& strands, const Transform& transform,
+                             const std::optional<Transform>& drift,
                              const MaterialTable::Entry& material, const std::string& place)
-    : source_(strands), spans_(max(strands.keys, 2U) - 1) {
+    : source_(strands),
+      keys_(drift && (strands.keys > 1 || *drift != kNoRate) ? 2 : strands.keys),
+      spans_(max(keys_, 2U) - 1) {
   if (strands.empty()) return;
   if (const char* flaw = strands.flaw()) throw BadInput("{}: {}", place, flaw);
   if (material.material.needs_uvs(0)) uvs_[0] = strands.uvs;
   if (material.material.needs_uvs(1)) uvs_[1] = strands.second_uvs;
-  common_ = {
-      {.style = {strands.form, static_cast<uint8_t>(strands.keys - 1), strands.v_runs_across}},
-      transform.translation};
+  const uint32_t named_keys = drift ? 1 : keys_;
+  common_ = {{.style = {strands.form, static_cast<uint8_t>(named_keys - 1), strands.v_runs_across}},
+             transform.translation};
   const uint64_t seed = hash_bytes(bytes_of(std::span<const UnroundedSegment>(&common_, 1)),
                                    hash_of(material.material.fingerprint.low, strands.are_loops));
   common_.material = material.number;
+  common_.style.spans = static_cast<uint8_t>(keys_ - 1);
 
   points_.resize(strands.points.size());
   across_.resize(strands.across.size());
@@ -28,8 +41,27 @@ PlacedStrands::PlacedStrands(const Strands& strands, const Transform& transform,
     owners_.insert(owners_.end(), count - 1, static_cast<uint32_t>(strands_.size()));
     for (size_t key = 0; key < points_.size(); key += strands.point_count())
       place_points({key + first, count, is_closed}, transform.linear, place);
-    strands_.push_back({first, count, is_closed, name_of({first, count}, seed)});
+    strands_.push_back({first, count, is_closed, name_of({first, count}, named_keys, seed)});
   });
+  if (drift && keys_ > 1) set_adrift(*drift, place);
+}
+
+void PlacedStrands::set_adrift(const Transform& rate, const std::string& place) {
+  const size_t count = source_.point_count();
+  points_.resize(2 * count);
+  for (size_t at = 0; at < count; ++at) {
+    const CurvePoint start = points_[at];
+    const CurvePoint next = source_.keys > 1 ? points_[count + at] : start;
+    const float spans = static_cast<float>(source_.keys - 1);
+    const Vec3d end = to_double(start.position + (next.position - start.position) * spans) +
+                      rate.point(to_double(source_.points[at].position));
+    const float radius = max(start.radius + (next.radius - start.radius) * spans, 0.0f);
+    require_in_range(common_.base, end, radius, place);
+    points_[count + at] = {to_float(end), radius};
+  }
+  if (across_.empty()) return;
+  across_.resize(2 * count);
+  std::ranges::copy(std::span(across_).first(count), std::span(across_).last(count).begin());
 }
 
 size_t PlacedStrands::point_at(const Strand& strand, int64_t number) {
@@ -59,16 +91,15 @@ void PlacedStrands::place_points(const Strand& strand, const Matrix3d& linear,
     }
     const Vec3d offset = linear * position_at(number);
     const double radius = source_.points[at].radius * scale;
-    if (!is_in_range(abs(common_.base + offset) + Vec3d{radius, radius, radius}) ||
-        !is_in_range(offset))
-      throw BadInput("{}: a curve reaches beyond {:g}", place, kMaxCoordinate);
+    require_in_range(common_.base, offset, radius, place);
     points_[at] = {to_float(offset), to_float(radius)};
   }
 }
 
-uint64_t PlacedStrands::name_of(const Strand& strand, uint64_t seed) const {
+uint64_t PlacedStrands::name_of(const Strand& strand, uint32_t keys, uint64_t seed) const {
+  const size_t count = source_.point_count();
   const auto add = [&]<typename T>(std::span<const T> all) {
-    for (size_t key = 0; key < all.size(); key += source_.point_count())
+    for (size_t key = 0; key < min(all.size(), keys * count); key += count)
       seed = hash_bytes(bytes_of(all.subspan(key + strand.first, strand.count)), seed);
   };
   add(std::span(points_));
@@ -90,7 +121,7 @@ UnroundedSegment PlacedStrands::segment(size_t index) const {
   loose.index = number << 8 | span;
   loose.mesh = strand.name;
   for (const uint32_t key : {0, 1}) {
-    const size_t shift = min(span + key, source_.keys - 1) * (owners_.size() + strands_.size());
+    const size_t shift = min(span + key, keys_ - 1) * (owners_.size() + strands_.size());
     for (int which = 1 - loose.has_before; which < 3 + loose.has_after; ++which)
       loose.points[key][which] = points_[shift + point_at(strand, int64_t{number} + which - 1)];
     if (!across_.empty()) loose.across[key] = {across_[shift + start], across_[shift + start + 1]};

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <string>
 
 #include "bake/material_table.h"
@@ -11,9 +12,10 @@ namespace ferry {
 // under a transform that would flatten them.
 class PlacedStrands {
  public:
-  // Throws BadInput that starts with `place`. The strands must outlive it.
+  // Throws BadInput that starts with `place`. The strands must outlive it. `drift` is their mesh's.
   PlacedStrands(const Strands& strands, const Transform& transform,
-                const MaterialTable::Entry& material, const std::string& place);
+                const std::optional<Transform>& drift, const MaterialTable::Entry& material,
+                const std::string& place);
 
   // Each segment counts once for each span of time.
   size_t size() const { return owners_.size() * spans_; }
@@ -30,9 +32,13 @@ class PlacedStrands {
   // The point so far along, which for a closed strand may be one beyond either end.
   static size_t point_at(const Strand& strand, int64_t number);
   void place_points(const Strand& strand, const Matrix3d& linear, const std::string& place);
-  uint64_t name_of(const Strand& strand, uint64_t seed) const;
+  // By so many keys.
+  uint64_t name_of(const Strand& strand, uint32_t keys, uint64_t seed) const;
+  // Leaves two keys: the first, and where its pace would take it.
+  void set_adrift(const Transform& rate, const std::string& place);
 
   const Strands& source_;
+  const uint32_t keys_;
   const uint32_t spans_;
   UnroundedSegment common_;
   std::array<std::span<const Vec2f>, 2> uvs_;  // Those that the material reads.

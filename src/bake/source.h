@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -79,14 +80,20 @@ struct Mesh {
   // import/primvar_tables.h.
   std::vector<std::vector<Vec2f>> primvars;
   bool is_animated = false;  // It may differ in another frame, so it is no part of the set (set.h).
+  // It is set if the frame is sharp, and motion serves only its vectors. The mesh is then baked and
+  // named as a still one is, and goes straight on at the pace of its first span. This is the rate
+  // of the transform that it comes with (Course::rate_at_start).
+  std::optional<Transform> drift;
 };
 
-// Of all that an instance is, so that no edit renames another.
+// Of all that an instance is, so that no edit renames another. One that drifts is named as it is
+// when it stands still.
 inline uint64_t instance_id(AssetKey prototype, const Course& to_world,
                             std::string_view object = {}) {
   static_assert(sizeof(Transform) == 12 * sizeof(double));
-  const ByteView bytes =
-      to_world.moves() ? bytes_of(to_world.legs()) : bytes_of(std::span(&to_world.start(), 1));
+  const ByteView bytes = to_world.moves() && !to_world.drifts()
+                             ? bytes_of(to_world.legs())
+                             : bytes_of(std::span(&to_world.start(), 1));
   return hash_bytes(bytes, prototype ^ hash_text(object)) | 1;
 }
 

@@ -163,6 +163,7 @@ void Survey::count_table(uint64_t bytes, const std::string& place) {
 void Survey::add_mesh(const PlacedMesh& mesh, AssetKey key, const std::string& place) {
   require_room(place);
   if (mesh.moves()) has_motion_ = true;
+  if (mesh.drifts()) drifts_ = true;
   const Hull hull = mesh.hull();
   intakes_.local().curve_segments += mesh.curve_segments();
   MeshDetail detail;
@@ -211,6 +212,7 @@ void Survey::add_instance(const UnplacedInstance& instance) {
   Prototype& prototype = prototypes_[instance.prototype];
   prototypes_seen_ = prototypes_.size();
   if (instance.change.span.moves()) has_motion_ = true;
+  if (instance.drifts) drifts_ = true;
   if (instance.nest != 0) return nests_.add(instance);
   const uint64_t count = prototype.uses.in_world + 1;
   prototype.uses = {count, count, count};

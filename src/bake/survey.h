@@ -98,6 +98,8 @@ class Survey {
   // They include the world's collapsed triangles, and any copies.
   const SceneCounts& counts() const { return counts_; }
   bool has_motion() const { return has_motion_; }
+  // Whether that serves only the vectors of a sharp frame.
+  bool drifts() const { return drifts_; }
   uint64_t expected_regions() const;
   // Once the survey is sealed, this is an upper bound on the scene's materials.
   uint64_t most_materials() const { return most_materials_; }
@@ -163,6 +165,7 @@ class Survey {
   uint64_t memory_;
   std::optional<std::filesystem::path> scratch_;
   std::atomic<bool> has_motion_ = false;
+  std::atomic<bool> drifts_ = false;
   std::atomic<size_t> prototypes_seen_ = 0;
   std::atomic<uint64_t> importers_tables_ = 0;
   tbb::enumerable_thread_specific<Intake> intakes_;

@@ -24,6 +24,7 @@ std::optional<UnplacedInstance> UnplacedInstance::of(uint64_t id, AssetKey proto
                             object.empty() ? 0 : name_key(object),
                             {},
                             false,
+                            false,
                             change};
   const size_t kept = min(place.size(), instance.place.size() - 1);
   place.copy(instance.place.data(), kept, place.size() - kept);

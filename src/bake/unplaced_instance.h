@@ -23,6 +23,7 @@ struct UnplacedInstance {
       if (!instance) continue;
       instance->nest = nest;
       instance->is_animated = to_world.is_animated;
+      instance->drifts = to_world.drifts();
       take(*instance);
     }
   }
@@ -43,8 +44,9 @@ struct UnplacedInstance {
   AssetKey prototype;
   Transform to_world;
   NameKey object;
-  std::array<char, 55> place;  // The end of it, padded with zeros.
+  std::array<char, 54> place;  // The end of it, padded with zeros.
   bool is_animated = false;
+  bool drifts = false;
   PoseChange change;
   AssetKey nest = 0;  // If it is a member of one, `to_world` leads only into that.
 };

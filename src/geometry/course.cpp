@@ -171,6 +171,31 @@ Course::Course(std::span<const Transform> keys) {
   }
 }
 
+Course Course::drifting(const Transform& start, const Transform& rate) {
+  Course course(start);
+  if (rate == kNoRate) return course;
+  course.drifts_ = true;
+  course.legs_ = {{start,
+                   {.growth = to_float(start.linear.inverse() * rate.linear),
+                    .travel = to_float(rate.translation),
+                    .span = {.count = 1}}}};
+  return course;
+}
+
+Transform Course::rate_at_start() const {
+  if (!moves()) return kNoRate;
+  const auto& [from, change] = legs_[0];
+  const double spans = change.span.count;
+  const Vec3d spin = to_double(change.axis) * (change.turns * kTurn);
+  const auto pace = [&](Vec3d turned, Vec3d added) {
+    return (cross(spin, turned) + added) * spans;
+  };
+  const Matrix3d& m = from.linear;
+  const Matrix3d grown = m * to_double(change.growth);
+  return {{pace(m.x, grown.x), pace(m.y, grown.y), pace(m.z, grown.z)},
+          pace(to_double(change.arm), to_double(change.travel))};
+}
+
 Transform Course::at(double time) const {
   if (!moves()) return start_;
   const double place = clamp(time, 0.0, 1.0) * static_cast<double>(legs_.size());

@@ -56,6 +56,9 @@ Matrix3<T> one_plus(const Matrix3<T>& more, T share = 1) {
   return {one.x + more.x * share, one.y + more.y * share, one.z + more.z * share};
 }
 
+// The rate of a transform that stands still.
+inline constexpr Transform kNoRate{{{}, {}, {}}, {}};
+
 // A transform for as long as the shutter is open.
 class Course {
  public:
@@ -79,17 +82,24 @@ class Course {
   // It keeps as few of the keys as stay close to them all. `may_have` must allow their number.
   explicit Course(std::span<const Transform> keys);
 
+  // For motion vectors alone. It goes straight on from its start, at the pace of `rate_at_start`.
+  static Course drifting(const Transform& start, const Transform& rate);
+
   bool moves() const { return !legs_.empty(); }
+  bool drifts() const { return drifts_; }
   const Transform& start() const { return start_; }
   // One for each span. There are none if it stands still.
   std::span<const Leg> legs() const { return legs_; }
   Transform at(double time) const;
+  // What the whole shutter would add to the transform, at the pace that it starts with.
+  Transform rate_at_start() const;
 
   bool is_animated = false;  // Whether it, or what it places, may differ in another frame.
 
  private:
   Transform start_;
   std::vector<Leg> legs_;
+  bool drifts_ = false;
 };
 
 // Holds a box of the object's space all along a leg.

@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "base/system/loader_pages.h"
 #include "import/default_shot.h"
+#include "import/emission_meter.h"
 #include "import/gltf/gltf_importer.h"
 #include "import/pbrt/pbrt_importer.h"
 #include "import/scene_digest.h"
@@ -157,6 +158,8 @@ void SourceFiles::pour(SceneSink& sink) {
   const std::string when = options_.frame ? fmt::format(" at frame {}", *options_.frame) : "";
   warnings_.require_allowed(options_.allowed, files_[0].string() + when);
   if (shots_.empty()) shots_ = std::move(shots);
+  importer_memory_ = sink.importer_memory();
+  scratch_ = sink.scratch();
 }
 
 std::vector<NamedShot> SourceFiles::draft_shots() const {
@@ -164,7 +167,7 @@ std::vector<NamedShot> SourceFiles::draft_shots() const {
   // Its camera looks here, where no shot will put its own, nor straight above.
   empty.origin = {std::numbers::e, std::numbers::sqrt2, std::numbers::pi};
   Warnings untrue;
-  add_shots(empty, untrue);
+  add_shots(empty, untrue, /*is_draft=*/true);
   return std::move(empty.shots);
 }
 
@@ -181,11 +184,31 @@ bool SourceFiles::is_animated() const {
   return std::ranges::any_of(shots_, &ImportedShot::is_animated);
 }
 
-void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings) const {
+double SourceFiles::glow_at(const fs::path& file, double frame) const try {
+  ImportOptions then = options_;
+  then.frame = frame;
+  then.shutter = 0;
+  then.needs_vectors = false;
+  EmissionMeter meter(importer_memory_, scratch_);
+  Warnings of_another_frame;
+  find_format(file)->import(file, meter, of_another_frame, then);
+  return meter.total();
+} catch (const BadInput&) {
+  return 0;  // What is wrong with that frame is no reason to refuse this one.
+}
+
+void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings, bool is_draft) const {
   scene.allowed = warnings_.unsupported_counts();
   shots_.at(0).roster.add_to(scene);
   for (size_t i = 0; i < files_.size(); ++i) {
-    Shot shot = complete_shot(shots_.at(i), scene, files_[i].string(), warnings);
+    ImportedShot imported = shots_.at(i);
+    // Whether a file gets the default lights must not depend on which of its glows are on just now.
+    for (const double frame : shots_[i].roster.glow_frames()) {
+      if (is_draft || is_lit(imported, scene.whole)) break;
+      if (frame != options_.frame)
+        imported.peak_glow = max(imported.peak_glow, glow_at(files_[i], frame));
+    }
+    Shot shot = complete_shot(std::move(imported), scene, files_[i].string(), warnings);
     if (shots_[i].is_animated) shot.source_choices = choices_in(options_);
     shot.idle_lights = shots_[i].roster.lights_idle_in(shot);
     check_shot(shot, files_[i].string());

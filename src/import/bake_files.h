@@ -27,8 +27,8 @@ class SourceFiles {
   // Passes the scene to the sink. It may be called repeatedly, and the shots are those of the first
   // call. Throws BadInput if the files ask for what is unsupported, and not allowed.
   void pour(SceneSink& sink);
-  // Also records what the scene goes without.
-  void add_shots(SceneDescription& scene) const { add_shots(scene, warnings_); }
+  // Also records what the scene goes without. The scratch folder of the last sink must still exist.
+  void add_shots(SceneDescription& scene) const { add_shots(scene, warnings_, false); }
   // Returns the shots as they would be in an empty scene, for checking a command's options before
   // the bake.
   std::vector<NamedShot> draft_shots() const;
@@ -39,13 +39,16 @@ class SourceFiles {
   std::optional<double> frame() const { return options_.frame; }
 
  private:
-  void add_shots(SceneDescription& scene, Warnings& warnings) const;
+  void add_shots(SceneDescription& scene, Warnings& warnings, bool is_draft) const;
+  double glow_at(const std::filesystem::path& file, double frame) const;
 
   std::vector<std::filesystem::path> files_;
   Warnings& warnings_;
   ImportOptions options_;
   std::vector<std::string> shot_names_;
   std::vector<ImportedShot> shots_;
+  uint64_t importer_memory_ = 0;  // These two are the last sink's.
+  std::filesystem::path scratch_;
 };
 
 // Bakes source files into a scene folder, and returns the scene's id. The folder appears whole or

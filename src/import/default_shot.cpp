@@ -22,7 +22,8 @@ Box world_bounds(const ScenePart& part) {
 // Places the camera in front, a little to the right and above, as near as it can be with the whole
 // box in view.
 void frame(Shot& shot, const SceneDescription& scene) {
-  const Box bounds = world_bounds(scene.whole);
+  const bool drifts = shot.only_drifts() && !scene.opening_bounds.empty();
+  const Box bounds = drifts ? scene.opening_bounds : world_bounds(scene.whole);
   const bool is_z_up = shot.camera.up == Vec3d{0, 0, 1};
   const Vec3d zenith = is_z_up ? Vec3d{0, 0, 1} : Vec3d{0, 1, 0};
   const Vec3d back = normalize(is_z_up ? Vec3d{0.45, -1, 0.4}
@@ -109,6 +110,8 @@ std::vector<Light> studio_lights(const CameraSettings& camera) {
 // made a whole surface brighter than white.
 bool is_lit_by_emitters(const ImportedShot& imported, const ScenePart& scene) {
   if (!imported.emission_may_be_ornament) return scene.counts.emissive_triangles > 0;
+  const double enough = kLeastMeanRadiance * 2 * world_bounds(scene).half_area();
+  if (imported.peak_glow > 0 && imported.peak_glow >= enough) return true;
   double total = 0;
   for (const EmissiveTriangle& light : scene.lights) {
     const bool is_lamp = light.texture.texture == 0 && max_component(light.emission) > 1;
@@ -122,7 +125,7 @@ bool is_lit_by_emitters(const ImportedShot& imported, const ScenePart& scene) {
   // The table lists only so many.
   total *= static_cast<double>(scene.counts.emissive_triangles) /
            static_cast<double>(scene.lights.size());
-  return total >= kLeastMeanRadiance * 2 * world_bounds(scene).half_area();
+  return total >= enough;
 }
 
 // A file may link a light to an object, or set a material, that turns out to have no triangles. A
@@ -148,10 +151,14 @@ void forget_absent_names(Shot& shot, const SceneNames& names) {
 
 }  // namespace
 
+bool is_lit(const ImportedShot& imported, const ScenePart& scene) {
+  return !imported.shot.lights.empty() || imported.is_dark_on_purpose ||
+         is_lit_by_emitters(imported, scene);
+}
+
 Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const std::string& file,
                    Warnings& warnings) {
-  const bool is_lit = !imported.shot.lights.empty() || imported.is_dark_on_purpose ||
-                      is_lit_by_emitters(imported, scene.whole);
+  const bool needs_lights = !is_lit(imported, scene.whole);
   Shot shot = std::move(imported.shot);
   forget_absent_names(shot, scene.whole.names);
   if (imported.is_animated) shot.source_shutter = shot.source_shutter.value_or(0);
@@ -162,7 +169,7 @@ Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const s
     frame(shot, scene);
     warnings.warn(file, kNoCameraWarning);
   }
-  if (!is_lit) {
+  if (needs_lights) {
     shot.lights = studio_lights(shot.camera);
     warnings.warn(file, kNoLightWarning);
   }

@@ -16,4 +16,7 @@ inline constexpr const char* kNoLightWarning =
 Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const std::string& file,
                    Warnings& warnings);
 
+// Whether it does without the default lights.
+bool is_lit(const ImportedShot& imported, const ScenePart& scene);
+
 }  // namespace ferry

@@ -45,6 +45,9 @@ struct ImportedShot {
   bool is_dark_on_purpose = false;  // It has a light that is switched off at this frame.
   bool is_animated = false;         // Whether another frame may give another scene or shot.
   Roster roster;
+  // The most that its emitters give at any of the roster's `glow_frames`, as EmissionMeter has it.
+  // Importers leave it zero.
+  double peak_glow = 0;
 };
 
 // Passes a file's geometry and textures to the sink, on the threads of the calling TBB arena, and

@@ -20,6 +20,12 @@ void Roster::add_reach(Vec3d point) {
   if (reach_.size() == kMostPoints) reach_ = hull_of(reach_);
 }
 
+void Roster::add_glow_frame(double frame) {
+  constexpr size_t kMostFrames = 4;  // The source may be read once more for each.
+  if (std::isfinite(frame)) glow_frames_.insert(frame);
+  if (glow_frames_.size() > kMostFrames) glow_frames_.erase(std::prev(glow_frames_.end()));
+}
+
 std::vector<IdleLight> Roster::lights_idle_in(const Shot& shot) const {
   std::vector<IdleLight> idle;
   if (lights_.empty()) return idle;

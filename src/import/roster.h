@@ -21,6 +21,10 @@ class Roster {
   void add_light(const IdleLight& light);
   // A point that something animated reaches at the source's start.
   void add_reach(Vec3d point);
+  // A frame at which an emitter that comes and goes is at its brightest.
+  void add_glow_frame(double frame);
+  // The first few of those.
+  const std::set<double>& glow_frames() const { return glow_frames_; }
   bool has_geometry() const { return !reach_.empty(); }
 
   // Those of its lights that the shot lacks, or has in another group.
@@ -30,6 +34,7 @@ class Roster {
  private:
   std::set<std::tuple<std::string, std::string, std::string>> lights_;
   std::vector<Vec3d> reach_;
+  std::set<double> glow_frames_;
 };
 
 }  // namespace ferry

@@ -25,14 +25,14 @@ uint64_t hash_voxels(const Voxels& voxels) {
 // No sink reads `primvars`, and `is_animated` only decides how the blobs are cut.
 uint64_t hash_mesh(const Mesh& mesh) {
   const auto& [id, first_index, material, positions, normals, uvs, triangles, object, second_uvs,
-               strands, later_keys, voxels, primvars, is_animated] = mesh;
+               strands, later_keys, voxels, primvars, is_animated, drift] = mesh;
   uint64_t hash = hash_of(id, first_index, hash_material(*material), hash_text(material->name),
                           hash_records(positions), hash_records(normals), hash_records(uvs),
                           hash_records(triangles), hash_text(object), hash_records(second_uvs),
                           strands.hash(), hash_voxels(voxels));
   for (const auto& [later_positions, later_normals] : later_keys)
     hash = hash_of(hash, hash_records(later_positions), hash_records(later_normals));
-  return hash;
+  return drift ? hash_of(hash, hash_record(*drift)) : hash;
 }
 
 }  // namespace
@@ -42,7 +42,9 @@ uint64_t hash_material(const Material& material) {
   const auto& [name, parameters, bindings, maths, extras, network] = material;
   const uint64_t hash = network.hash(hash_of(hash_record(parameters), hash_records(bindings)));
   if (maths.empty() && extras == SurfaceExtras{}) return hash;
-  return hash_of(hash, hash_records(maths), hash_record(extras));
+  const size_t size = extras.is_strip != 0 ? sizeof(extras) : offsetof(SurfaceExtras, is_strip);
+  return hash_of(hash, hash_records(maths),
+                 hash_bytes(bytes_of(std::span(&extras, 1)).first(size)));
 }
 
 void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
@@ -55,6 +57,7 @@ void SceneDigest::add_mesh(Mesh mesh, const Transform& transform, AssetKey proto
 void SceneDigest::add_instance(uint64_t id, AssetKey prototype, const Course& to_world,
                                const std::string& place, std::string_view object, AssetKey nest) {
   sum_ += hash_of(id, nest, instance_id(prototype, to_world, object));
+  if (to_world.drifts()) sum_ += hash_of(id, hash_record(to_world.rate_at_start()));
   if (mode_ == Mode::kPassEverything)
     behind_.add_instance(id, prototype, to_world, place, object, nest);
 }

@@ -74,7 +74,9 @@ TransformKeys TransformKeys::operator*(const TransformKeys& first) const {
   if (!Course::may_have(spans + 1)) spans = Course::kMostKeys - 1;
   std::vector<Transform> product = in_spans(spans);
   std::ranges::transform(product, first.in_spans(spans), product.begin(), std::multiplies());
-  return TransformKeys(product);
+  TransformKeys result(product);
+  if (result.moves()) result.start_ = start_ * first.start_;
+  return result;
 }
 
 CameraMotion TransformKeys::camera_motion(double forward) const {
@@ -114,6 +116,16 @@ std::optional<Course> TransformKeys::invertible_course() const {
     solid.push_back(*own);
   }
   return Course(solid);
+}
+
+Transform TransformKeys::rate_at_start() const {
+  return invertible_course().value_or(Course()).rate_at_start();
+}
+
+std::optional<Course> TransformKeys::drifting_course() const {
+  const std::optional<Transform> start = invertible(start_);
+  if (!start) return std::nullopt;
+  return Course::drifting(*start, rate_at_start());
 }
 
 }  // namespace ferry

@@ -24,13 +24,16 @@ class TransformKeys {
   bool collapses() const;
   // As `invertible` does. A thing that collapses keeps a trace of its size.
   std::optional<Course> invertible_course() const;
+  // For a sharp frame with motion vectors. It starts just as `invertible` has the first key.
+  std::optional<Course> drifting_course() const;
+  Transform rate_at_start() const;
   // Of a camera that it places, whose up is +y and which looks along this multiple of z.
   CameraMotion camera_motion(double forward) const;
 
  private:
   std::vector<Transform> in_spans(size_t count) const;
 
-  Transform start_;
+  Transform start_;  // Of a product, it has no trace of size that the first key may have got.
   std::vector<Transform> keys_;  // None unless it moves.
 };
 

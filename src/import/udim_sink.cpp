@@ -322,7 +322,8 @@ bool UdimSink::defer(const MeshSource& source) {
 
 void UdimSink::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototype,
                         const std::string& place) {
-  const auto pass_on = [&, is_animated = mesh.is_animated](Mesh part) {
+  const auto pass_on = [&, is_animated = mesh.is_animated, drift = mesh.drift](Mesh part) {
+    part.drift = drift;
     part.is_animated = is_animated;
     behind_.add_mesh(std::move(part), transform, prototype, place);
   };
@@ -334,7 +335,8 @@ void UdimSink::add_mesh(Mesh mesh, const Transform& transform, AssetKey prototyp
   sweep({.material = mesh.material,
          .object = mesh.object,
          .strands = Dealer(mesh, sets, pass_on).deal_strands()},
-        false, [&](const Mesh& triangles) { Dealer(triangles, sets, pass_on).deal(); });
+        false, mesh.drift ? 1 : mesh.strands.keys,
+        [&](const Mesh& triangles) { Dealer(triangles, sets, pass_on).deal(); });
   Dealer(mesh, std::move(sets), pass_on).deal();
 }
 

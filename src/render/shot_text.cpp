@@ -29,6 +29,14 @@ Shot parse_scene_shot(const NamedShot& named) {
   return shot;
 }
 
+bool has_other_than_zero(const Json& json) {
+  if (!json.is_structured()) return json.is_number() && json != 0;
+  return std::any_of(json.begin(), json.end(), has_other_than_zero);
+}
+
+// A print has the key even for a camera that stands still.
+bool states_motion(const Json& record) { return has_other_than_zero(member(record, "motion")); }
+
 }  // namespace
 
 Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name) {
@@ -44,6 +52,7 @@ Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name)
 ShotText::ShotText(std::string text, std::string source)
     : text_(std::move(text)), source_(std::move(source)) {
   const auto take = [&](const Json& light) {
+    lists_a_motion_ |= states_motion(light);
     if (!has_keys(light)) return;
     has_keyed_light_ = true;
     has_moving_light_ |= has_keys(pose_in(light));
@@ -79,7 +88,8 @@ LaidShot ShotText::lay_over(std::span<const NamedShot> scene_shots, const Laying
     for (size_t item = 0; item < laid.shot.lights.size(); ++item)
       laid.origins.push_back({.item = item});
   }
-  check_shutter(laying, laid.shot);
+  check_shutter(laying, scenes, laid.shot);
+  if (scenes.only_drifts()) laid.shot.shutter_range = scenes.shutter_range;
 
   laid.shot.source_choices.clear();
   keep_only_idle_groups(laid.shot);
@@ -117,6 +127,13 @@ bool ShotText::has_moves() const {
          std::any_of(lights.begin(), lights.end(), moves);
 }
 
+bool ShotText::blurs_by_hand() const {
+  if (outline().contains("shutter") || member(outline(), "source_shutter") > 0) return false;
+  const Json& lights = member(outline(), "lights");
+  return lists_a_motion_ || states_motion(member(outline(), "camera")) ||
+         std::any_of(lights.begin(), lights.end(), states_motion);
+}
+
 bool ShotText::asks_for_vectors(std::optional<double> frame) const {
   const Place place(source_);
   const Json aovs =
@@ -152,7 +169,8 @@ void ShotText::check_choices(const Shot& scenes) const {
 }
 
 // A scene holds its source's motion over one shutter only.
-std::string ShotText::lack_of_motion(const Laying& laying, const Shot& shot) const {
+std::string ShotText::lack_of_motion(const Laying& laying, const Shot& scenes,
+                                     const Shot& shot) const {
   if (!shot.source_shutter) return {};
   const std::optional<double> shutter = shutter_at(laying.frame);
   const double whole = *shot.source_shutter;
@@ -162,6 +180,12 @@ std::string ShotText::lack_of_motion(const Laying& laying, const Shot& shot) con
         "is 0, but the scene's animated file was read from {} to {} frames after the frame's own "
         "time, and not at it; render from that file itself",
         opens, opens + whole);
+  }
+  if (shutter > 0 && scenes.only_drifts()) {
+    return fmt::format(
+        "is {}, but the scene's animated file was read for a sharp frame with motion vectors; "
+        "render from that file itself",
+        *shutter);
   }
   if (has_moves()) return {};
   if (shutter > whole * kSameShutter) {
@@ -179,8 +203,8 @@ std::string ShotText::lack_of_motion(const Laying& laying, const Shot& shot) con
   return {};
 }
 
-void ShotText::check_shutter(const Laying& laying, Shot& shot) const {
-  const std::string why = lack_of_motion(laying, shot);
+void ShotText::check_shutter(const Laying& laying, const Shot& scenes, Shot& shot) const {
+  const std::string why = lack_of_motion(laying, scenes, shot);
   if (why.empty()) return;
   const std::string place = source_ + ": shutter";
   if (!laying.on_lost_motion) throw BadInput("{}: {}", place, why);

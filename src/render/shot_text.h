@@ -51,6 +51,8 @@ class ShotText {
   bool is_animated() const;
   // Whether keys move its camera or a light.
   bool has_moves() const;
+  // Whether it blurs by a `motion` that it states, with no shutter of its own or of a source's.
+  bool blurs_by_hand() const;
   bool asks_for_vectors(std::optional<double> frame) const;
   // Its own `shutter`, if it has one that is in range.
   std::optional<double> shutter_at(std::optional<double> frame) const;
@@ -59,13 +61,14 @@ class ShotText {
  private:
   void check_choices(const Shot& scenes) const;
   // Why the scene cannot move as the shot needs, or nothing.
-  std::string lack_of_motion(const Laying& laying, const Shot& shot) const;
-  void check_shutter(const Laying& laying, Shot& shot) const;
+  std::string lack_of_motion(const Laying& laying, const Shot& scenes, const Shot& shot) const;
+  void check_shutter(const Laying& laying, const Shot& scenes, Shot& shot) const;
 
   std::string text_;
   std::string source_;
   bool has_keyed_light_ = false;
   bool has_moving_light_ = false;
+  bool lists_a_motion_ = false;
   std::shared_ptr<const nlohmann::json> outline_;
 };
 

@@ -136,7 +136,7 @@ class PbrtTessellation : public PbrtTest {
     all.runs.clear();
     for (const auto& placed : sink->meshes) {
       all.runs.push_back(placed.mesh);
-      sweep(placed.mesh, false, all.output());
+      sweep(placed.mesh, false, 1, all.output());
     }
   }
 

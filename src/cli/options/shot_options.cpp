@@ -180,8 +180,8 @@ ImportOptions ShotOptions::import_options_for(const ShotText& text, const Import
   if (given.frame && frame && text.has_moves()) return options;
   const std::optional<double> time = time_of_keys(given, frame);
   options.shutter = text.shutter_at(time);
-  options.needs_vectors =
-      !(options.shutter > 0) && (aovs_ ? aovs_->motion : text.asks_for_vectors(time));
+  options.needs_vectors = !(options.shutter > 0) && !text.blurs_by_hand() &&
+                          (aovs_ ? aovs_->motion : text.asks_for_vectors(time));
   return options;
 }
 

@@ -88,7 +88,7 @@ void tessellate(const Curves& curves, Workspace workspace, const MeshOutput& out
       if (const char* flaw = mesh.strands.flaw()) throw BadInput("{}", flaw);
       if (curves.tables != nullptr) mesh = curves.tables->tabulate(std::move(mesh));
       if (curves.are_lights || curves.displacement) {
-        sweep(mesh, curves.displacement.has_value(), take);
+        sweep(mesh, curves.displacement.has_value(), curves.seen_keys().size(), take);
       } else if (!mesh.strands.empty()) {
         take(std::move(mesh));
       }
@@ -100,9 +100,11 @@ void tessellate(const Curves& curves, Workspace workspace, const MeshOutput& out
   // With the room that the cage's arrays grow into.
   constexpr uint64_t kBytesPerTriangle = 160;
   workspace.set_aside(triangles * kBytesPerTriangle, "displaced curves");
+  const bool are_ribbons = !curves.keys[0].normals.values.empty();
   Cage cage{.scheme = Cage::Scheme::kNone,
-            .parts = {{curves.material, curves.displacement}},
-            .object = curves.object};
+            .parts = {{swept_material(curves.material, are_ribbons), curves.displacement}},
+            .object = curves.object,
+            .is_sharp = curves.is_sharp};
   pour(1, [&](const Mesh& run) { append(run, cage); });
   tessellate(cage, workspace, output);
 }

@@ -38,6 +38,11 @@ struct Curves {
   const PrimvarTables* tables = nullptr;  // It takes those, if the material reads them.
   bool are_flat = false;  // Without normals they face each ray, where they would be round.
   bool are_lights = false;
+  bool is_sharp = false;  // As in Cage.
+
+  std::span<const Key> seen_keys() const {
+    return std::span(keys).first(is_sharp ? 1 : keys.size());
+  }
 
   std::shared_ptr<const Material> material;
   std::optional<Displacement> displacement;

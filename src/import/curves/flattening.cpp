@@ -93,7 +93,7 @@ class Flattener {
       return sum;
     };
     double most = 0;
-    for (const Key& key : curves_.keys) {
+    for (const Key& key : curves_.seen_keys()) {
       if (curves_.basis != Curves::Basis::kLinear)
         most = max(most, swing([&](double t) { return direction_within(key, span, t); }));
       if (strands_.form == CurveForm::kRibbon)
@@ -121,8 +121,9 @@ class Flattener {
       total += turns_.emplace_back(turn_of(span));
       widest = max<double>(widest, spline_.value(widths, span, 0.5, 1.0f));
     }
-    const double allowed = clamp(total / (keys_.size() > 2 ? kSegmentsOfManyKeys : kUsualSegments),
-                                 kLeastTurn, kMostTurn);
+    const double allowed =
+        clamp(total / (curves_.seen_keys().size() > 2 ? kSegmentsOfManyKeys : kUsualSegments),
+              kLeastTurn, kMostTurn);
 
     const size_t first = strands_.uvs.size();
     for (int64_t span = 0; span < spans; ++span) {
@@ -163,7 +164,8 @@ class Flattener {
         const Vec3d edge = bend.mitered(bend.frame(normal_at(key, span, t)).bitangent);
         radius *= length(across.emplace_back(to_float(edge)));
       }
-      is_new = is_new || position != points.back().position;
+      is_new =
+          is_new || (number < curves_.seen_keys().size() && position != points.back().position);
       points.push_back({position, radius});
     }
     if (!is_new) drop_point();

@@ -17,14 +17,14 @@ constexpr uint32_t kMostSides = 16;
 // v.
 class Sweep {
  public:
-  Sweep(const Strands& strands, size_t first, uint32_t count, bool may_swell)
+  Sweep(const Strands& strands, size_t first, uint32_t count, bool may_swell, size_t seen_keys)
       : strands_(strands),
         first_(first),
         count_(count),
         is_closed_(strands.is_closed(first, count)),
         is_tube_(strands.form != CurveForm::kRibbon),
         frames_(count) {
-    for (uint32_t key = 0; is_tube_ && key < strands.keys; ++key)
+    for (uint32_t key = 0; is_tube_ && key < seen_keys; ++key)
       sides_ = max(sides_, may_swell ? kMostSides : count_sides(key));
   }
 
@@ -146,9 +146,17 @@ class Sweep {
 
 }  // namespace
 
-void sweep(const Mesh& mesh, bool may_swell, const MeshOutput& output) {
+std::shared_ptr<const Material> swept_material(std::shared_ptr<const Material> material,
+                                               bool of_ribbons) {
+  if (!of_ribbons || !material) return material;
+  const auto marked = std::make_shared<Material>(*material);
+  marked->extras.is_strip = 1;
+  return marked;
+}
+
+void sweep(const Mesh& mesh, bool may_swell, size_t seen_keys, const MeshOutput& output) {
   const Strands& strands = mesh.strands;
-  RunBuilder builder({.material = mesh.material,
+  RunBuilder builder({.material = swept_material(mesh.material, strands.form == CurveForm::kRibbon),
                       .object = mesh.object,
                       .has_normals = true,
                       .has_uvs = true,
@@ -156,7 +164,7 @@ void sweep(const Mesh& mesh, bool may_swell, const MeshOutput& output) {
                       .later_keys = strands.keys - size_t{1}},
                      output);
   strands.for_each([&](size_t first, uint32_t count) {
-    Sweep one(strands, first, count, may_swell);
+    Sweep one(strands, first, count, may_swell, seen_keys);
     std::vector<std::vector<Vertex>> keys(strands.keys);
     for (uint32_t key = 0; key < strands.keys; ++key) keys[key] = one.vertices(key);
     builder.add(one.triangles(), keys[0].size(),

@@ -23,6 +23,13 @@ Value weighted_sum(std::initializer_list<std::pair<const Value&, double>> terms)
   return sum;
 }
 
+double greatest_of(const Value& value) { return std::ranges::max(value); }
+
+// The most that a scale makes of a unit of area.
+double area_under(const Value& scale) {
+  return max_component(abs(Vec3d{scale[0] * scale[1], scale[1] * scale[2], scale[2] * scale[0]}));
+}
+
 // By the shorter way round. The result need not be of unit length.
 Value spherical_mix(const Value& a, const Value& b, double t) {
   const double cosine = std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
@@ -76,11 +83,14 @@ class Sampler {
     return false;
   }
 
-  double peak() const {
-    double most = 0;
-    for (uint32_t key = 0; key < times_.count(); ++key)
-      most = max(most, std::ranges::max(value_of(key)));
-    return most;
+  Animation::Peak peak(double (*measure)(const Value&), double frames_per_second) const {
+    Animation::Peak peak{0, time_of(0) * frames_per_second, HUGE_VAL};
+    for (uint32_t key = 0; key < times_.count(); ++key) {
+      const double own = measure(value_of(key));
+      if (own > peak.value) peak = {own, time_of(key) * frames_per_second, peak.least};
+      peak.least = min(peak.least, own);
+    }
+    return peak;
   }
 
   // Before the first key and after the last, it holds still.
@@ -202,8 +212,11 @@ Animation::Animation(const Document& document, const ImportOptions& options, War
       const Value& value = own[target->pointer] = sampler.at(seconds);
       if (target->pointer.starts_with("/cameras/") && value != sampler.at(seconds + exposure))
         lens_changes_.emplace(target->pointer, channel.place());
-      if (target->pointer.starts_with("/materials/"))
-        peaks_.emplace(target->pointer, sampler.peak());
+      const bool is_scale = target->property == "scale";
+      if (target->pointer.starts_with("/materials/") || is_scale || target->property == kVisible) {
+        peaks_.emplace(target->pointer, sampler.peak(is_scale ? area_under : greatest_of,
+                                                     options.frames_per_second));
+      }
       if (target->property == kVisible && sampler.is_ever_true())
         ever_true_.insert(target->pointer);
       if (target->pointer.starts_with("/nodes/") && !target->pointer.ends_with(kVisible) &&
@@ -238,9 +251,14 @@ bool Animation::ever_shows(size_t node) const {
   return ever_true_.contains(pointer_to(node, kVisible));
 }
 
-std::optional<double> Animation::peak(const std::string& pointer) const {
+std::optional<Animation::Peak> Animation::peak(const std::string& pointer) const {
   const auto found = peaks_.find(pointer);
   return found == peaks_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool Animation::shrinks(size_t node) const {
+  const std::optional<Peak> area = peak(pointer_to(node, "scale"));
+  return area && area->value > 2 * area->least;
 }
 
 bool Animation::changes_material(size_t material) const {

@@ -28,8 +28,16 @@ class Animation {
   bool hides_nodes() const;
   // Whether some key of its kVisible is true.
   bool ever_shows(size_t node) const;
-  // The greatest number that any key gives that value of a material, if it is animated.
-  std::optional<double> peak(const std::string& pointer) const;
+  struct Peak {
+    double value;
+    double frame;  // The first that has it.
+    double least;
+  };
+  // The greatest number that any key gives that value of a material, or a node's kVisible, if it is
+  // animated. For a node's scale it is the greatest area.
+  std::optional<Peak> peak(const std::string& pointer) const;
+  // Whether some key of its scale has under half the area of another.
+  bool shrinks(size_t node) const;
   bool changes_material(size_t material) const;
   // The place of a channel that changes that camera while the shutter is open.
   std::optional<std::string> lens_change(size_t camera) const;
@@ -37,7 +45,7 @@ class Animation {
  private:
   Values values_;
   std::set<std::string> ever_true_;
-  std::map<std::string, double> peaks_;
+  std::map<std::string, Peak> peaks_;
   std::map<std::string, std::string> lens_changes_;
 };
 

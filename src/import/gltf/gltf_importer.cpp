@@ -32,6 +32,7 @@ void pour_run(const PlannedMesh& planned, uint32_t first, uint32_t count, SceneS
   Mesh mesh = planned.primitive.read(first, count);
   mesh.object = planned.object;
   mesh.is_animated = planned.is_animated;
+  mesh.drift = planned.drift;
   for (const auto& [primitive, shift] : planned.later_keys) {
     Mesh later = primitive.read(first, count);
     for (Vec3f& position : later.positions) position += shift;
@@ -45,7 +46,8 @@ void pour_run(const PlannedInstances& planned, uint32_t first, uint32_t count, S
               const PrimvarTables&) {
   for (const Transform& local :
        planned.array ? planned.array->read(first, count) : std::vector<Transform>(1)) {
-    if (std::optional<Course> to_world = (planned.to_world * local).invertible_course()) {
+    const TransformKeys keys = planned.to_world * local;
+    if (auto to_world = planned.drifts ? keys.drifting_course() : keys.invertible_course()) {
       to_world->is_animated = planned.is_animated;
       sink.add_instance(instance_id(planned.prototype, *to_world, planned.object),
                         planned.prototype, *to_world, planned.place, planned.object);
@@ -116,7 +118,7 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
   shot.is_animated = document["animations"].size() > 0;
   if (shot.is_animated && options.frame) {
     gltf::add_meshes(document, nodes, shot.roster);
-    shot.is_dark_on_purpose |= shot.has_camera && gltf::ever_has_a_lamp(document, nodes);
+    shot.is_dark_on_purpose |= gltf::survey_glows(document, nodes, shot.roster) && shot.has_camera;
   }
   if (!nodes.later_keys().empty()) {
     shot.shot.source_shutter = timed.shutter;
@@ -127,8 +129,11 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
 
   const uint64_t spare = memory - min(memory, document.memory());
   gltf::plan_scene(document, nodes, textures, sink, warnings, [&](gltf::ScenePlan plan) {
-    std::erase_if(plan.meshes,
-                  [&](const auto& mesh) { return gltf::defer(mesh, document, tiled); });
+    // A camera that is made up needs the `opening_bounds` of every mesh.
+    if (shot.has_camera || !nodes.drifts()) {
+      std::erase_if(plan.meshes,
+                    [&](const auto& mesh) { return gltf::defer(mesh, document, tiled); });
+    }
     BoundedTasks tasks(gltf::task_limit(nodes.later_keys().empty() ? spare : spare / 3));
     gltf::pour(plan.meshes, tiled, tasks);
     gltf::pour(plan.instances, sink, tasks);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "import/gltf/extensions.h"
+#include "import/invertible.h"
 
 namespace ferry::gltf {
 namespace {
@@ -79,6 +80,8 @@ NodeTree::NodeTree(const Document& document, Animation animation)
   std::vector<bool> always_hidden(nodes.size());
   std::vector<bool> reached(nodes.size());
   to_world_.resize(nodes.size());  // Until a node is reached, this holds its parent's.
+  parents_.resize(nodes.size(), kNoParent);
+  ever_has_size_.resize(nodes.size(), true);
   travels_.resize(nodes.size());
   blinks_.resize(nodes.size());
 
@@ -88,7 +91,12 @@ NodeTree::NodeTree(const Document& document, Animation animation)
     const Json node = nodes.at(index);
     reached[index] = true;
     Transform& to_world = to_world_[index];
-    to_world = to_world * local_transform(node, index, animation_);
+    const Transform local = local_transform(node, index, animation_);
+    to_world = to_world * local;
+    const auto area = animation_.value(index, "scale") != nullptr
+                          ? animation_.peak(fmt::format("/nodes/{}/scale", index))
+                          : std::nullopt;
+    if (area ? area->value == 0 : !invertible(local)) ever_has_size_[index] = false;
     if (!is_finite(to_float(to_world.linear)) || !is_finite(to_float(to_world.translation))) {
       node.fail("its transform is too large");
     }
@@ -107,8 +115,10 @@ NodeTree::NodeTree(const Document& document, Animation animation)
 
     for (const Json& reference : node["children"].elements()) {
       const size_t child = reference.index_into(nodes);
+      parents_[child] = index;
       to_world_[child] = to_world;
       in_scene[child] = in_scene[child] || in_scene[index];
+      ever_has_size_[child] = ever_has_size_[index];
       travels_[child] = travels_[index];
       blinks_[child] = blinks_[index];
       hidden[child] = hidden[index];
@@ -131,6 +141,7 @@ NodeTree::NodeTree(const Document& document, const ImportOptions& options, Warni
                              warnings);
   constexpr size_t kKeys = 17;
   if (!options.frame || !(options.shutter > 0) || document["animations"].size() == 0) return;
+  drifts_ = options.needs_vectors;
   ImportOptions later = options;
   for (size_t key = 1; key < kKeys; ++key) {
     later.frame = *options.frame + *options.shutter * time_of_key(key, kKeys);

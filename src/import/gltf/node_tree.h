@@ -25,6 +25,12 @@ class NodeTree {
   const Transform& to_world(size_t node) const { return to_world_[node]; }
   // Whether an animation moves it, or a node above it.
   bool travels(size_t node) const { return travels_[node]; }
+  // It is false if its scale, or one above it, leaves no area at any frame.
+  bool ever_has_size(size_t node) const { return ever_has_size_[node]; }
+  std::optional<size_t> parent(size_t node) const {
+    if (parents_[node] == kNoParent) return std::nullopt;
+    return parents_[node];
+  }
   // Their indices, in increasing order.
   const std::vector<size_t>& shown() const { return shown_; }
   // Those too that only other frames show.
@@ -35,10 +41,16 @@ class NodeTree {
   std::optional<size_t> first_camera() const { return first_camera_; }
   const Animation& animation() const { return animation_; }
   std::span<const NodeTree> later_keys() const { return later_keys_; }
+  // Whether those serve only motion vectors.
+  bool drifts() const { return drifts_; }
   TransformKeys keys_of(size_t node) const;
 
  private:
+  static constexpr size_t kNoParent = SIZE_MAX;
+
   Animation animation_;
+  std::vector<size_t> parents_;
+  std::vector<bool> ever_has_size_;
   std::vector<Transform> to_world_;
   std::vector<bool> travels_;
   std::vector<bool> blinks_;
@@ -46,6 +58,7 @@ class NodeTree {
   std::vector<size_t> ever_shown_;
   std::optional<size_t> first_camera_;
   std::vector<NodeTree> later_keys_;
+  bool drifts_ = false;
 };
 
 }  // namespace ferry::gltf

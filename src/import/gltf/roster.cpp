@@ -7,6 +7,10 @@
 namespace ferry::gltf {
 namespace {
 
+constexpr std::string_view kColor = "emissiveFactor";
+constexpr std::string_view kStrength =
+    "extensions/KHR_materials_emissive_strength/emissiveStrength";
+
 // An accessor's `min` and `max` are as it stores them.
 double stored_one(const Json& accessor) {
   if (!accessor["normalized"].boolean_or(false)) return 1;
@@ -48,37 +52,49 @@ bool is_animated(const Json& node, size_t index, const NodeTree& nodes) {
          nodes.travels(index) || nodes.blinks(index);
 }
 
-bool is_ever_a_lamp(const Json& material, size_t index, const Animation& animation) {
+double most_emission_of(const Json& material, size_t index, const Animation& animation) {
   const auto peak = [&](std::string_view property, double own) {
-    return animation.peak(fmt::format("/materials/{}/{}", index, property)).value_or(own);
+    const auto found = animation.peak(fmt::format("/materials/{}/{}", index, property));
+    return found ? found->value : own;
   };
   const double color = std::ranges::max(material["emissiveFactor"].numbers_or({0, 0, 0}));
   const Json strength = material.extension("KHR_materials_emissive_strength")["emissiveStrength"];
-  const double most =
-      peak("extensions/KHR_materials_emissive_strength/emissiveStrength", strength.number_or(1));
-  return !material["emissiveTexture"] && peak("emissiveFactor", color) * most > 1;
+  return peak(kColor, color) * peak(kStrength, strength.number_or(1));
 }
 
 }  // namespace
 
-bool ever_has_a_lamp(const Document& document, const NodeTree& nodes) {
+bool survey_glows(const Document& document, const NodeTree& nodes, Roster& roster) {
   const Json materials = document["materials"];
-  std::set<size_t> used;
+  const Animation& animation = nodes.animation();
+  const auto note_peak = [&](std::string_view owners, size_t index, std::string_view property) {
+    if (const auto peak = animation.peak(fmt::format("/{}/{}/{}", owners, index, property)))
+      roster.add_glow_frame(peak->frame);
+  };
+  bool has_lamp = false;
+  std::vector<bool> is_noted(document["nodes"].size());
   for (const size_t index : nodes.ever_shown()) {
     const Json node = document["nodes"].at(index);
     const Json mesh = node["mesh"];
-    if (!mesh) continue;
+    if (!mesh || (!node["skin"] && !nodes.ever_has_size(index))) continue;
     for (const Json& primitive : mesh.element_of(document["meshes"])["primitives"].elements()) {
       if (!primitive["material"]) continue;
       // What never changes is better judged by what is baked of it.
       const size_t material = primitive["material"].index_into(materials);
-      if (is_animated(node, index, nodes) || nodes.animation().changes_material(material))
-        used.insert(material);
+      if (!is_animated(node, index, nodes) && !animation.changes_material(material)) continue;
+      const double most = most_emission_of(materials.at(material), material, animation);
+      if (!(most > 0)) continue;
+      has_lamp = has_lamp || (most > 1 && !materials.at(material)["emissiveTexture"]);
+      for (const std::string_view property : {kColor, kStrength})
+        note_peak("materials", material, property);
+      for (std::optional above = index; above && !is_noted[*above]; above = nodes.parent(*above)) {
+        is_noted[*above] = true;
+        note_peak("nodes", *above, Animation::kVisible);
+        if (animation.shrinks(*above)) note_peak("nodes", *above, "scale");
+      }
     }
   }
-  return std::ranges::any_of(used, [&](size_t index) {
-    return is_ever_a_lamp(materials.at(index), index, nodes.animation());
-  });
+  return has_lamp;
 }
 
 void add_meshes(const Document& document, const NodeTree& nodes, Roster& roster) {

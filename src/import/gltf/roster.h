@@ -7,7 +7,8 @@ namespace ferry::gltf {
 // Those that are animated in `nodes`, as they stand with no animation.
 void add_meshes(const Document& document, const NodeTree& nodes, Roster& roster);
 
-// Whether some frame shows an animated surface that, as a whole, is brighter than white.
-bool ever_has_a_lamp(const Document& document, const NodeTree& nodes);
+// Gives the roster its `glow_frames`. Returns whether some frame shows an animated surface that, as
+// a whole, is brighter than white.
+bool survey_glows(const Document& document, const NodeTree& nodes, Roster& roster);
 
 }  // namespace ferry::gltf

@@ -151,8 +151,8 @@ class Planner {
 
     const bool is_carried = is_rigid && is_animated(users[0]) && point_count(mesh) >= kManyPoints;
     if (users.size() == 1 && !node_at(users[0]).extension(kInstancing) && !is_carried &&
-        !to_world(users[0]).moves()) {
-      add_primitives(mesh, poses, 0, to_world(users[0]).keys()[0], object_name(users[0], mesh),
+        (nodes_.drifts() || !to_world(users[0]).moves())) {
+      add_primitives(mesh, poses, 0, to_world(users[0]), object_name(users[0], mesh),
                      is_animated(users[0]));
       return;
     }
@@ -163,8 +163,9 @@ class Planner {
     add_primitives(mesh, poses, prototype, {}, body, !is_rigid);
     for (const size_t user : users) {
       const Json node = node_at(user);
-      PlannedInstances instances{prototype, to_world(user),          node.place(),
-                                 nullptr,   object_name(user, mesh), is_animated(user)};
+      PlannedInstances instances{prototype,      to_world(user),          node.place(),
+                                 nullptr,        object_name(user, mesh), is_animated(user),
+                                 nodes_.drifts()};
       if (const Json extension = node.extension(kInstancing)) {
         instances.array = std::make_shared<const InstanceArray>(document_, extension);
       }
@@ -174,7 +175,7 @@ class Planner {
   }
 
   void add_primitives(const Json& mesh, std::span<const Pose> poses, AssetKey prototype,
-                      const Transform& transform, const std::string& object, bool is_animated) {
+                      const TransformKeys& keys, const std::string& object, bool is_animated) {
     for (const Json& json : mesh["primitives"].elements()) {
       if (json["mode"].integer_or(kFirstTriangleMode) < kFirstTriangleMode) {
         warnings_.unsupported(Unsupported::kGeometry, json.place(),
@@ -184,8 +185,12 @@ class Planner {
       report_unread_extensions(document_, json, Unsupported::kGeometry, warnings_);
       const PrimitiveSource source(document_, json);
       const ImportedMaterial& material = material_of(json, has_vertex_colors(source));
-      plan_.meshes.push_back(
-          {prototype, transform, {source, material, poses[0], warnings_}, object, is_animated});
+      plan_.meshes.push_back({prototype,
+                              keys.keys()[0],
+                              {source, material, poses[0], warnings_},
+                              object,
+                              is_animated});
+      if (nodes_.drifts() && is_animated) plan_.meshes.back().drift = keys.rate_at_start();
       for (const Pose& pose : poses.subspan(1)) {
         const Vec3d shift = pose.skin ? pose.skin->origin() - poses[0].skin->origin() : Vec3d{};
         plan_.meshes.back().later_keys.emplace_back(Primitive(source, material, pose, warnings_),

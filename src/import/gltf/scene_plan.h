@@ -13,6 +13,7 @@ struct PlannedMesh {
   bool is_animated = false;
   // If it deforms: its later poses, and how far the origin of each is from the first's.
   std::vector<std::pair<Primitive, Vec3f>> later_keys;
+  std::optional<Transform> drift;  // As in Mesh.
 };
 
 struct PlannedInstances {
@@ -22,6 +23,7 @@ struct PlannedInstances {
   std::shared_ptr<const InstanceArray> array;  // Null for a single instance.
   std::string object;
   bool is_animated = false;
+  bool drifts = false;
 };
 
 // What is to be read from the buffers, and under which keys. A prototype's key depends on no index,

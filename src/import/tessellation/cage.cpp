@@ -126,7 +126,7 @@ void subdivide(const Cage& given, Workspace workspace, const MeshOutput& output)
 
 size_t Cage::ample_key(size_t first_corner, size_t count) const {
   constexpr double kAmple = 0.75;
-  if (later_keys.empty()) return 0;
+  if (seen_keys() == 1) return 0;
   std::vector<double> sizes(key_count());
   for (size_t key = 0; key < sizes.size(); ++key) {
     Box box;

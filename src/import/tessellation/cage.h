@@ -39,6 +39,7 @@ struct Cage {
     return pairs;
   }
   size_t key_count() const { return later_keys.size() + 1; }
+  size_t seen_keys() const { return is_sharp ? 1 : key_count(); }
   const std::vector<Vec3f>& points_at(size_t key) const {
     return key == 0 ? points : later_keys[key - 1].positions;
   }
@@ -81,6 +82,7 @@ struct Cage {
 
   // It deforms through these. Each has as many points, and values of normals, as the cage.
   std::vector<MeshKey> later_keys;
+  bool is_sharp = false;  // Only the first key will be seen, so it is cut as if it had no other.
 };
 
 // What may be kept in memory beside the cage itself, and where the rest may go.

@@ -35,10 +35,10 @@ void copy_face(const Cage& from, uint32_t face, std::span<const uint32_t> corner
   if (from.scheme == Cage::Scheme::kNone) copy(from.normals.indices, to.normals.indices);
 }
 
-// For each point, the first that has the same position at every key.
+// For each point, the first that has the same position at every key that is seen.
 std::vector<uint32_t> first_alike(const Cage& cage) {
   const auto precedes = [&](uint32_t a, uint32_t b) {
-    for (size_t key = 0; key < cage.key_count(); ++key) {
+    for (size_t key = 0; key < cage.seen_keys(); ++key) {
       const Vec3f p = cage.points_at(key)[a];
       const Vec3f q = cage.points_at(key)[b];
       if (p != q) return std::tuple(p.x, p.y, p.z) < std::tuple(q.x, q.y, q.z);

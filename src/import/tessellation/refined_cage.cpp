@@ -160,6 +160,7 @@ RefinedCage::RefinedCage(const Cage& given)
     for (const Vec3f point : given.points_at(key)) points.push_back({to_double(point)});
     return refined_values(refiner, kOfPoints, points, hubs);
   };
+  cage.is_sharp = given.is_sharp;
   cage.points = refined_points(0);
   for (size_t key = 1; key < given.key_count(); ++key)
     cage.later_keys.push_back({refined_points(key)});

@@ -166,7 +166,7 @@ void LightShapes::add(uint64_t shape, const Mesh& mesh, const Transform& transfo
   Shape& kept = shapes_[shape];
   const auto point = [&](uint32_t index) {
     Point keys;
-    for (size_t key = 0; key <= mesh.later_keys.size(); ++key) {
+    for (size_t key = 0; key <= (mesh.drift ? 0 : mesh.later_keys.size()); ++key) {
       const auto& positions = key == 0 ? mesh.positions : mesh.later_keys[key - 1].positions;
       const Vec3d at = transform.point(to_double(positions[index]));
       if (!is_finite(at)) throw BadInput("a point of a mesh light is not finite");

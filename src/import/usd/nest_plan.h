@@ -37,6 +37,9 @@ struct Prototype {
   double flat_instances() const { return inner_instances + (has_meshes ? 1 : 0); }
 
   AssetKey key = 0;  // Of its meshes.
+  // What the ids of its instances are made from. It is the key, but for any part that tells only
+  // how the prototype drifts.
+  AssetKey name = 0;
   bool has_meshes = false;
   std::atomic<bool> emits = false;  // One of those does.
   bool is_animated = false;         // Anything in it is, so its key and its bounds may be too.

@@ -7,7 +7,7 @@ namespace {
 
 constexpr uint64_t kEntryBytes = 64;
 
-AssetKey key_of_nest(const Prototype& prototype) { return hash_of(prototype.key, 1) | 1; }
+AssetKey key_of_nest(AssetKey prototype) { return hash_of(prototype, 1) | 1; }
 
 // An instance turns its nest in floats, so a nest that is far from its own zero is kept about its
 // midst.
@@ -69,7 +69,9 @@ Prototype* Prototypes::receive_geometry(const Record& record, Vec3d origin) {
 Prototype& Prototypes::open(const Json& name) {
   Prototype& prototype = prototypes_[name.text()];
   if (prototype.is_placed) name.fail("names a prototype that has been placed already");
-  prototype.key = hash_text(name.text()) | 1;
+  const std::string& text = name.text();
+  prototype.key = hash_text(text) | 1;
+  prototype.name = hash_text(std::string_view(text).substr(0, text.find('+'))) | 1;
   return prototype;
 }
 
@@ -121,6 +123,7 @@ void Prototypes::add_instances(const Record& record) {
   if (!Course::may_have(keys) || transforms.size() % keys != 0)
     fields["key_count"].fail("does not fit the transforms");
   if (transforms.empty()) return;
+  drifts_ = drifts_ || fields["drifts"].boolean_or(false);
   InstanceNumber first;
   if (fields["first_number"]) first = fields["first_number"].integer();
   const bool is_animated = fields["is_animated"].boolean_or(false);
@@ -168,7 +171,7 @@ void Prototypes::add_volume(const Record& record, const std::function<Transform(
   const auto [entry, is_new] = prototypes_.try_emplace(name);
   if (!is_new) record.fields()["into"].fail("names a prototype whose volume exists already");
   Prototype& inner = entry->second;
-  inner.key = hash_text(name) | 1;
+  inner.key = inner.name = hash_text(name) | 1;
   inner.has_meshes = inner.is_volume = true;
   inner.origins.add(Vec3d{});
   close(inner);
@@ -200,6 +203,7 @@ void Prototypes::gather_into_cells(Prototype& wide) {
   for (const auto& [cell, holder] : holders) {
     if (!cell) continue;
     holder->key = hash_bytes(bytes_of(std::span<const double>(*cell)), wide.key) | 1;
+    holder->name = hash_bytes(bytes_of(std::span<const double>(*cell)), wide.name) | 1;
     holder->depth = 0;  // It is no level of the source's.
     close(*holder);
     add_copies(wide, keep(*holder, std::array{Transform{}}, 1, {}, false), wide.place);
@@ -221,7 +225,7 @@ void Prototypes::finish(Warnings& warnings) {
                            "out, are placed only roughly");
     }
     place_members(*prototype, {Transform::translate(-origin_of_nest(*prototype))},
-                  {.place = prototype->place, .nest = key_of_nest(*prototype)});
+                  {.place = prototype->place, .nest = key_of_nest(prototype->key)});
   }
   for (uint64_t offset = 0; offset < waiting_.size();) {
     const Waiting waiting = waiting_.read<Waiting>(offset, 1)[0];
@@ -242,7 +246,7 @@ void Prototypes::finish(Warnings& warnings) {
 
 void Prototypes::place(const Prototype& prototype, const Placing& placing, const Target& target) {
   if (prototype.is_nest) {
-    give(prototype, key_of_nest(prototype),
+    give(prototype, key_of_nest(prototype.key),
          placing * Placing{Transform::translate(origin_of_nest(prototype))}, target);
   } else {
     place_members(prototype, placing, target);
@@ -271,11 +275,14 @@ void Prototypes::place_lifted(const Prototype& prototype, const Placing& placing
 
 void Prototypes::give(const Prototype& prototype, AssetKey key, const Placing& placing,
                       const Target& target) {
-  std::optional<Course> solid = placing.keys.invertible_course();
+  std::optional<Course> solid =
+      drifts_ ? placing.keys.drifting_course() : placing.keys.invertible_course();
   if (!solid) return;
   solid->is_animated = placing.is_animated || prototype.is_animated;
-  uint64_t id = instance_id(key, *solid, target.object);
-  if (key == prototype.key ? prototype.is_volume : prototype.holds_volumes) {
+  const bool is_nest = key != prototype.key;
+  uint64_t id =
+      instance_id(is_nest ? key_of_nest(prototype.name) : prototype.name, *solid, target.object);
+  if (is_nest ? prototype.holds_volumes : prototype.is_volume) {
     charge_entry(target.place, "of volumes");
     if (const uint64_t earlier = copies_of_volumes_[id ^ target.nest]++; earlier > 0)
       id = hash_of(id, earlier) | 1;

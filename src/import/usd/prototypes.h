@@ -75,6 +75,7 @@ class Prototypes {
   void give(const Prototype& prototype, AssetKey key, const Placing& placing, const Target& target);
 
   SceneSink& sink_;
+  bool drifts_ = false;  // Whether motion serves only vectors. All records that move agree on it.
   uint64_t memory_;
   std::filesystem::path scratch_;
   std::map<std::string, Prototype> prototypes_;

@@ -22,12 +22,15 @@
 //               the world
 //   instance_table  primvars of instances, which have a `first_number` in it     materials.h
 //   question    something that the translator waits to be told                   questions.h
+//   glow        a `frame`, for Roster::add_glow_frame
 //   warning     a `text`
 //   unsupported a `text`, and `what`, which is the name of a kind in ../unsupported.h
 //   error       a `text`; the stream ends here
 //   shot        the camera, the settings and the lights; the stream ends here    stream.h
 //
 // What moves has a `key_count`: so many blocks of points, or transforms for each instance.
+// If that serves only the vectors of a sharp frame, instances have `drifts`, and geometry has a
+// `drift`. The name of a prototype then has what depends on its later keys after a "+".
 // A `place` is the path of a prim. A material comes before the records that name it, and a
 // prototype is complete before it is placed. Nothing in a stream is trusted: whatever is wrong is a
 // BadInput.

@@ -43,6 +43,13 @@ uint64_t memory_for(const Cage& cage, uint64_t size) {
                                             : kRunMemory + kSubdividedFactor * size;
 }
 
+// A record's `drift` has the keys of its transform.
+std::optional<Transform> read_drift(const Record& record) {
+  const std::vector<Transform> keys = record.array<Transform>(record.fields()["drift"]);
+  if (keys.empty()) return std::nullopt;
+  return blaming(record.place(), [&] { return TransformKeys(keys).rate_at_start(); });
+}
+
 class StreamReader {
  public:
   // Half of the memory is for tessellating. The rest is for one record and the prototypes' lists.
@@ -76,6 +83,8 @@ class StreamReader {
       prototypes_.add_instances(record);
     } else if (kind == "roster") {
       add_to_roster(record);
+    } else if (kind == "glow") {
+      roster_.add_glow_frame(record.fields()["frame"].number());
     } else if (kind == "file") {
       const Json file = record.fields();
       FileVersions::note(file["path"].text(), {file["size"].integer(), file["written"].integer()});
@@ -169,17 +178,20 @@ class StreamReader {
     const AssetKey key = prototype != nullptr ? prototype->key : 0;
     const std::optional<Transform> transform = invertible(to_outer);
     if (!transform) return;
+    const std::optional<Transform> drift = read_drift(record);
+    geometry.is_sharp = drift.has_value();
 
     const uint64_t memory = min(memory_for(geometry, record.size()), work_memory_);
     if (promised_ + memory > work_memory_) tasks_.finish();
     promised_ += memory;
     std::optional<uint64_t> light_shape;
     if (const Json number = record.fields()["light_shape"]) light_shape = number.integer();
-    tasks_.run([this, light_shape, geometry = std::move(geometry), transform = *transform,
+    tasks_.run([this, light_shape, drift, geometry = std::move(geometry), transform = *transform,
                 prototype, key, memory, place = record.place(),
                 is_animated = record.fields()["is_animated"].boolean_or(false)] {
       const MeshOutput output = [&](Mesh mesh) {
         mesh.is_animated = is_animated;
+        mesh.drift = drift;
         if (light_shape) light_shapes_.add(*light_shape, mesh, transform);
         if (prototype != nullptr && !is_black(mesh.material->parameters.emission) &&
             !mesh.material->network.facts().stores_emission)

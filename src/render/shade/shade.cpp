@@ -50,13 +50,11 @@ bool forks_within(const ObjectRules& rules, const PathRay& path) {
          rules.medium_within(path.solids) != rules.medium_within(path.solids, 0);
 }
 
-// The hits must be on curves.
 void find_strips(Mask lanes, const Surfaces& surfaces, TexturedSurfaces& textured) {
   for (const int lane : lanes) {
     const SurfaceParameters& surface = textured.parameters[lane];
     if (!(surface.transmission_weight > 0) || surface.thin_walled != 0) continue;
-    const HitPrimitive& hit = surfaces.hits[lane];
-    if (StoredSegment(hit.region->curves, hit.number).run().form == CurveForm::kRound) continue;
+    if (!surfaces.is_strip(lane)) continue;
     textured.strips = textured.strips || Mask::of_bits(1U << lane);
     textured.solids[lane] = 0;
   }
@@ -247,7 +245,7 @@ Mask Shader::apply_materials(const Packet& packet, const Surfaces& surfaces,
       surfaces_.solids[lane] = frame_.objects.solid_of(medium, surfaces.objects[lane]);
     }
   }
-  if (surfaces.fibres) find_strips(packet.live, surfaces, surfaces_);
+  if (surfaces.fibres || surfaces.has_extras) find_strips(packet.live, surfaces, surfaces_);
   frame_.colors.convert_reflectances(surfaces_.parameters);
   if (surfaces_.extras) finish_extras(packet, surfaces, *surfaces_.extras);
   return lacking;

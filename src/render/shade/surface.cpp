@@ -227,6 +227,12 @@ Surfaces::Surfaces(const PerLane<HitPrimitive>& primitives, const WideRay& rays,
   smooth_normal = select(dot(smooth_normal, point.normal) < 0, -smooth_normal, smooth_normal);
 }
 
+bool Surfaces::is_strip(int lane) const {
+  const HitPrimitive& hit = hits[lane];
+  if (!hit.is<CurveSegments>()) return has_extras && extras(lane).is_strip != 0;
+  return StoredSegment(hit.region->curves, hit.number).run().form != CurveForm::kRound;
+}
+
 SurfaceExtras Surfaces::extras(int lane) const {
   const Region& region = *hits[lane].region;
   return region.is_extended() ? region.extras[materials[lane] - region.materials.data()]

@@ -80,6 +80,8 @@ struct Surfaces {
 
   // These two give the defaults for a lane whose region is not extended.
   SurfaceExtras extras(int lane) const;
+  // Whether it is a flat curve or a ribbon, or a triangle that stands for one.
+  bool is_strip(int lane) const;
   TextureMath math(int lane, const TextureBinding& binding) const;
   // Stands for the object that the lane's hit would be of, if no instance placed it.
   uint32_t body(int lane) const;

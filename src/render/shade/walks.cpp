@@ -30,11 +30,8 @@ WideRgb without_traces(const WideRgb& c) {
 }
 
 // The back of a cut-out is seen from within the body, by a ray that has passed its front.
-uint8_t marks_of(const HitPrimitive& entry, bool by_the_back) {
+uint8_t marks_of(const HitPrimitive& entry, bool is_strip, bool by_the_back) {
   const bool is_opaque = entry.surface().cut_out == RegionSurface::kOpaque;
-  const bool is_strip =
-      entry.is<CurveSegments>() &&
-      StoredSegment(entry.region->curves, entry.number).run().form != CurveForm::kRound;
   uint8_t marks = 0;
   if (by_the_back) marks |= WalkState::kInsideOut;
   if (is_strip || (by_the_back && !is_opaque)) marks |= WalkState::kAlone;
@@ -77,7 +74,8 @@ void Walks::begin(const Frame& frame, const Packet& packet, Mask lanes, const Wa
                  .absorbed = shortened(in_lane(medium.absorbed, lane)),
                  .anisotropy = static_cast<int16_t>(medium.anisotropy[lane] / kAnisotropyUnit),
                  .enclosures = 1,
-                 .marks = marks_of(starts.surfaces.hits[lane], by_the_back[lane])};
+                 .marks = marks_of(starts.surfaces.hits[lane], starts.surfaces.is_strip(lane),
+                                   by_the_back[lane])};
   }
   const Walks walks(frame, packet.landings, paths);
   walks.step_on(lanes, walks.ray_, WideRgb::gray(1), false);

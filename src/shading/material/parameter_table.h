@@ -163,7 +163,8 @@ template <typename Record>
 
 static_assert(
     [] {
-      size_t listed = sizeof(AnisotropyModel);  // It says how to read a parameter, and is none.
+      // These say how to read parameters, and are none.
+      size_t listed = sizeof(AnisotropyModel) + sizeof(SurfaceExtras::is_strip);
       for_each_parameter([&]<typename Row>(const Row& row) {
         listed += sizeof(typename Row::Record{}.*row.member);
       });

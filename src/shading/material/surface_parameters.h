@@ -104,6 +104,8 @@ struct SurfaceExtras {
   Rgb subsurface_radius_scale = Rgb::gray(1);
   float subsurface_anisotropy = 0;
 
+  uint32_t is_strip = 0;  // Its triangles stand for a ribbon, which has no inside.
+
   friend bool operator==(const SurfaceExtras&, const SurfaceExtras&) = default;
   bool is_anisotropic() const { return anisotropy != 0 || coat_anisotropy != 0; }
 };

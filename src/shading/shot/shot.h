@@ -89,6 +89,8 @@ struct Shot {
   bool lacks_motion = false;  // It asked for motion that its scene lacks, and that was allowed.
   std::vector<IdleLight> idle_lights;
 
+  // Of a scene's own shot: whether the scene's motion serves only the vectors of a sharp frame.
+  bool only_drifts() const { return source_shutter > 0 && shutter_range[1] == 0; }
   Overscan overscan_in_use() const { return crop ? Overscan{} : overscan; }
   // The pixels to render. Inside Ferry they are counted from the top left of the overscan in use.
   PixelRect window() const {

@@ -75,6 +75,38 @@ class Bystanders(FerryTest):
         play(glb, "/nodes/0/translation", [0, 0, 0], [0.1, 0, 0])
         self.assertGreater(min(self.means(glb)), 0)
 
+    def test_a_dim_glow_that_is_off_for_a_frame_brings_none_either(self):
+        for pointer in "/materials/0/emissiveFactor", "/nodes/0/scale":
+            glb = wall()
+            glb.square(matte(), translation=[0, 0, -1])
+            glb.json["materials"][0] = {"emissiveFactor": [1, 1, 1]}
+            play(glb, pointer, [1, 1, 1], [0, 0, 0])
+            lit, dark = self.means(glb)
+            self.assertTrue(lit > dark == 0)
+
+    def test_a_moving_lamp_that_has_no_size_leaves_the_default_lights_on(self):
+        glb = wall()
+        glb.square({"emissiveFactor": [1, 1, 1], "extensions": {"KHR_materials_emissive_strength": {"emissiveStrength": 5}}}, scale=[0, 0, 0])
+        play(glb, "/nodes/2/translation", [0, 0, 0], [0.1, 0, 0])
+        self.assertGreater(min(self.means(glb)), 0)
+
+    def test_the_layer_of_motion_changes_no_bit(self):
+        for has_camera in True, False:
+            glb = wall() if has_camera else Glb()
+            first = len(glb.json.get("nodes", ()))
+            glb.square({"emissiveFactor": [1, 1, 1]}, translation=[0.1, 0.2, 0.3], scale=[0.3, 0.3, 0.3])
+            glb.square(matte(), scale=[0, 0, 0], translation=[0, 0, 0.5])
+            glb.square(matte(), translation=[0, 0, -1])
+            play(glb, f"/nodes/{first}/translation", [0.1, 0.2, 0.3], [3, 0.2, 0.3])
+            play(glb, f"/nodes/{first}/rotation", [0.1, 0.2, 0, 1], [0, 0, 0.3, 1])
+            play(glb, f"/nodes/{first + 1}/scale", [0, 0, 0], [30, 30, 30])
+            images = []
+            for layers in [], ["motion"]:
+                self.means(glb, aovs=layers, resolution=[48, 48])
+                images.append(read_exr(self.folder / "1.exr"))
+            numpy.testing.assert_array_equal(images[0].rgb, images[1].rgb)
+            self.assertGreater(images[1]["motion.X"].max(), 1)
+
     def test_a_shot_that_only_adds_a_light_is_told_of_the_default_ones(self):
         lamp = {"type": "point", "position": [0, 0, 1], "intensity": 1}
         for lights, has_defaults in ({"lamp": lamp}, True), ([lamp], False):

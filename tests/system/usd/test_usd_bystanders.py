@@ -79,9 +79,7 @@ class Vectors(SetTest):
         self.assertGreater(numpy.isclose(*self.with_and_without(stage), rtol=1e-4).mean(), 0.99)
 
     def test_they_leave_the_bits_of_a_moving_box(self):
-        images = self.with_and_without(self.set_with(shutter=0))
-        with self.known_bug("motion-layer-changes-last-bits"):
-            numpy.testing.assert_array_equal(*images)
+        numpy.testing.assert_array_equal(*self.with_and_without(self.set_with(shutter=0)))
 
 
 class HiddenPayloads(FrontTest):

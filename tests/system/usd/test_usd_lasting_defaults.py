@@ -76,12 +76,22 @@ class DefaultLights(FrontTest):
             look = material("look", STANDARD, "float emission.timeSamples = {1: 0, 2: 1}", f"color3f emission_color {color}", nodes=[image])
             dark, lit = (self.has_them(look, card("screen", bound("/look")), frame=frame) for frame in (1, 2))
             self.assertFalse(lit)
-            with self.known_bug("default-lights-misjudge-some-glows"):
-                self.assertFalse(dark)
+            self.assertFalse(dark)
+
+    def test_a_dim_glow_that_is_hidden_or_shrunk_brings_none(self):
+        for line in GONE, placed(scale={1: (0, 0, 0), 2: (1, 1, 1)}):
+            stage = glowing("look", (1, 1, 1)), prim("Xform", "stand", line, card("screen", bound("/look")))
+            self.assertEqual([self.has_them(*stage, frame=frame) for frame in (1, 2)], [False] * 2)
+
+    def test_an_ornament_that_blinks_leaves_them_on(self):
+        self.image("trim.exr", [[(0, 0, 0), (0.01, 0, 0)]])
+        image = shader("image", "ND_image_color3", "asset file = @./trim.exr@")
+        for color, half in ("= (1, 1, 1)", 0.02), ("<- image.out", 0.25):
+            look = material("look", STANDARD, "float emission.timeSamples = {1: 0, 2: 1}", f"color3f emission_color {color}", nodes=[image])
+            self.assertEqual([self.has_them(look, card("trim", bound("/look"), half=half), frame=frame) for frame in (1, 2)], [True] * 2)
 
     def test_a_bulb_that_never_has_a_size_is_no_lamp(self):
         bulb = card("bulb", bound("/look"), placed(scale=(0, 0, 0)))
         self.assertTrue(self.has_them(glowing("look", (5, 5, 5)), card("mover", MOVES), bulb))
         carried = self.has_them(glowing("look", (5, 5, 5)), prim("Xform", "mover", MOVES, bulb))
-        with self.known_bug("default-lights-misjudge-some-glows"):
-            self.assertTrue(carried)
+        self.assertTrue(carried)

@@ -5,7 +5,7 @@ from numpy.testing import assert_allclose
 from test_usd_changing_sizes import FLOOR, GROUPED, SHINES
 from test_usd_furnace import FORMS, STANDARD, curve
 from usd_front import SKY, FrontTest, around, card, placed
-from usd_stages import colored, material, prim
+from usd_stages import colored, material, prim, shader
 
 ALL, NONE = (1, 1, 1), (0, 0, 0)
 
@@ -43,12 +43,20 @@ class LostLight(FrontTest):
     def test_a_ribbon_of_glass_that_glows_faintly_is_white_in_a_furnace(self):
         glass = material("glass", STANDARD, "float transmission = 1", "float emission = 0.0001")
         seen = around(self.picture(self.front(SKY, glass, curve("ribbon", look="/glass")), bounces=64)["G"])
-        with self.known_bug("glowing-glass-ribbons-are-not-thin"):
-            self.assertAlmostEqual(seen, 1, delta=0.03)
+        self.assertAlmostEqual(seen, 1, delta=0.03)
+
+    def test_a_ribbon_that_is_displaced_or_glows_looks_as_a_plain_one(self):
+        lift = shader("lift", "ND_displacement_float", "float displacement = 0.001")
+        displaced = {"nodes": [lift, "token outputs:mtlx:displacement.connect = <lift.outputs:out>"]}
+        behind = card("behind", colored((1, 0.5, 1)), placed(translate=(0, 0, -0.7)), half=1)
+        for body in ["float transmission = 1"], ["float subsurface = 1", "float subsurface_scale = 0.05"]:
+            looks = material("look", STANDARD, *body), material("look", STANDARD, *body, "float emission = 0.0001"), material("look", STANDARD, *body, **displaced)
+            stages = (self.front(SKY, look, curve("ribbon", look="/look"), behind) for look in looks)
+            plain, *swept = (around(self.picture(stage, bounces=64, spp=64)["G"], half=0.25) for stage in stages)
+            assert_allclose(swept, plain, atol=0.03)
 
     def test_what_has_no_size_yet_is_not_in_a_sharp_frame(self):
         stage = self.front(SKY, card("aside", placed(translate=(9, 0, 0))), card("ground", placed(scale={1: NONE, 2: ALL}), half=100))
         plain, with_vectors = (self.picture(stage, aovs=layers)["A"].sum() for layers in ([], ["motion"]))
         self.assertEqual(plain, 0)
-        with self.known_bug("motion-layer-shows-what-has-no-size"):
-            self.assertEqual(with_vectors, 0)
+        self.assertEqual(with_vectors, 0)

@@ -24,7 +24,7 @@ from geometry.instance_tables import fit_a_table, write_tables
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
 from geometry.meshes import read_mesh, shown_subsets
 from geometry.movers import Batch, change_of_form, is_animated, is_worth_carrying, keys_of_copies, shutter_of, with_keys
-from geometry.origins import origin_of, recentered
+from geometry.origins import origin_of, recentered, translation
 from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
 from geometry.primvars import Primvars, lacks
 from geometry.shapes import FLAT_SHAPES, SEGMENTS, SHAPES, read_shape
@@ -37,6 +37,7 @@ from shot.lights import Light, read_light, require_few_lights, require_room_for_
 from shot.linking import Nest, Object
 from shot.visibility import Visibility, alike_instances
 from shutter import in_step
+from space import Space, derived_key
 from stream import StageError, blaming, digest
 
 DEEPEST_NESTING = 32  # As in ../prototypes.h. USD takes minutes to walk a few hundred levels.
@@ -44,38 +45,6 @@ IN_PLACE = numpy.identity(4)[None]
 ONE_COPY = (Batch(IN_PLACE),)
 # What an instance may give to the geometry of its prototype, besides texture coordinates.
 SHAPING_PRIMVARS = ("widths", "normals", "skel:jointIndices", "skel:jointWeights", "skel:geomBindTransform")
-
-
-@dataclasses.dataclass
-class Space:
-    """The world, whose key is None, or a prototype."""
-
-    key: str | None
-    has_geometry: bool = False
-    lights: list = dataclasses.field(default_factory=list)  # Each is a light and the keys of its transform.
-    primvars: frozenset = frozenset()  # The names of those on which its materials depend.
-    instance: object = None  # The path of the native instance under which it was read.
-    root: object = None  # The path of the prim that it was read from.
-    # What has a visibility of its own within a prototype is an object of its own in each instance. Each such
-    # part is a Space, under what follows the instance's path in its name.
-    parts: dict = dataclasses.field(default_factory=dict)
-    visibility: dict = dataclasses.field(default_factory=dict)  # Of a part.
-    has_numbers: bool = False  # Whether some instances within it have a table of primvars. An instance has just one.
-    drawn: dict = dataclasses.field(default_factory=dict)  # A Nest for each prim that it draws, by its path from the root on.
-    is_asset: bool = False  # Whether it is one of the stage's own prototypes, and not made for one prim.
-    libraries: set = dataclasses.field(default_factory=set)  # As an Object's.
-    # What has a `motion:blurScale` other than its instance's needs other keys. Each is a Space, by that scale.
-    blurs: dict = dataclasses.field(default_factory=dict)
-
-    def blurred_by(self, scale: float) -> "Space":
-        if scale not in self.blurs:
-            shared = {"instance": self.instance, "root": self.root, "drawn": self.drawn}
-            self.blurs[scale] = Space(digest(self.key, "blur", scale), is_asset=True, **shared)
-        return self.blurs[scale]
-
-    def pieces(self, scope: Scope) -> list[tuple[Scope, "Space"]]:
-        """What an instance in that scope places, each with the scope that gives its keys."""
-        return [(scope, self), *((scope.but(blur_scale=scale), piece) for scale, piece in self.blurs.items())]
 
 
 @dataclasses.dataclass
@@ -370,11 +339,14 @@ class SceneWriter:
         with self._primvars.logging() as log:
             items = [item for found in walk(root, inner) for item in self._items_of(*found)]
             shaping = values_of({(name, False) for name in SHAPING_PRIMVARS} | _uv_sets_of(items))
-        key = digest(identity, scope.purpose, shaping, list(map(self._signature_of, items)), *sorted(scope.hidden_purposes))
+        signatures = list(map(self._signature_of, items))
+        key = digest(identity, scope.purpose, shaping, [shown for shown, _ in signatures], *sorted(scope.hidden_purposes))
         if scope.blur_scale != 1:
             key = digest(key, scope.blur_scale)
         if differences := [*sorted(map(str, scope.visibility.values.items())), *_links_in(items, inner)]:
             key = digest(key, differences)
+        if any(drift for _, drift in signatures):
+            key = f"{key}+{digest([drift for _, drift in signatures])}"
         if key not in self._prototypes:
             require_few_lights(sum(len(item.prototype.lights) for item in items if isinstance(item, Copies)))
             instance = root.GetPath() if scope.placements else None
@@ -394,10 +366,12 @@ class SceneWriter:
         return self._prototypes[key]
 
     def _signature_of(self, item):
+        """That of all that shows, and that of what serves only motion vectors."""
         if isinstance(item, Surface):
-            shown = [look.signature for look in item.looks]
+            shown, drift = [look.signature for look in item.looks], []
         else:
-            shown = item.prototype.key or [light.signature for light, _ in item.prototype.lights]
+            name, *drift = item.prototype.key.split("+")
+            shown = name or [light.signature for light, _ in item.prototype.lights]
         context, prim, scope = self._context, item.prim, item.scope
 
         def pose_at(at):
@@ -411,14 +385,17 @@ class SceneWriter:
             is_posed = prim.IsA(UsdGeom.PointBased) and rig_of(context, prim, scope)
             motions = filter(None, (scope.motion, is_posed and change_of_form(context, prim, scope, pose_at)))
             later = [motion.at(time) for motion in motions for time in times_for(motion)]
-            return shown, scope.transform, pose_at(context) if is_posed else None, *later
+            still = shown, scope.transform, pose_at(context) if is_posed else None
+            return (still, drift + later) if later and context.shutter().drifts else ((*still, *later), drift)
 
     def _write(self, item, space):
         with blaming(item.prim.GetPath()):
             if isinstance(item, Copies):
                 self._write_copies(item, space)
             elif (space is self.world and self._is_better_as_prototype(item)) or (
-                item.scope.motion and keys_of_copies(self._context, item.prim, item.scope, *ONE_COPY).shape[1] > 1
+                item.scope.motion
+                and not self._context.shutter().drifts
+                and keys_of_copies(self._context, item.prim, item.scope, *ONE_COPY).shape[1] > 1
             ):
                 self._write_copies(self._as_prototype(item, space), space)
             else:
@@ -430,7 +407,8 @@ class SceneWriter:
     def _as_prototype(self, item: Surface, space: Space) -> Copies:
         """Only an instance can have a transform that moves. Its geometry is then the same in every frame, too."""
         path = item.prim.GetPath()
-        own = Space(digest("carried", space.key, _within(path, space.root) if space.root else str(path)), root=path)
+        name = _within(path, space.root) if space.root else str(path)
+        own = Space(derived_key(space.key, lambda key: digest("carried", key, name)), root=path)
         stretch = stretch_in(item.scope.transform) if item.prim.IsA(UsdGeom.Curves) else IN_PLACE[0]
         scope = dataclasses.replace(item.scope, transform=stretch, motion=None, visibility=Visibility())
         self._write(dataclasses.replace(item, scope=scope), own)
@@ -450,7 +428,7 @@ class SceneWriter:
             return {"place": name, "into": None, **flags}
         space.libraries |= _libraries_of(item)
         if name is not None:
-            space = space.parts.setdefault(name, Space(digest(space.key, name), root=space.root, visibility=values))
+            space = space.parts.setdefault(name, Space(derived_key(space.key, lambda key: digest(key, name)), root=space.root, visibility=values))
         space.has_geometry = True
         space.drawn.setdefault(_within(path, space.root), {}).update(_nest_of(item, part))
         return {"place": str(path), "into": space.key, **flags}
@@ -477,11 +455,17 @@ class SceneWriter:
 
     def _write_surface(self, surface, space, fields):
         for geometry in with_keys(self._context, surface.prim, surface.scope, lambda at: self._geometries_of(surface, at)):
+            points, key_count = geometry.pop("points"), geometry.get("key_count", 1)
+            drifts = (surface.scope.motion or key_count > 1) and self._context.shutter().drifts
+            origin = origin_of(points[: len(points) // key_count] if drifts else points)
+            if drifts:
+                keys = keys_of_copies(self._context, surface.prim, surface.scope, *ONE_COPY)[0]
+                geometry["drift"] = compose(translation(origin), keys)[..., :3]
             if any(look.reads_object_space for look in surface.looks):
-                geometry |= {"object_space": surface.scope.transform[:, :3], "origin": origin_of(geometry["points"]).astype(float)}
+                geometry |= {"object_space": surface.scope.transform[:, :3], "origin": origin.astype(float)}
             if space.root and (len(surface.looks) > 1 or surface.looks[0].has_subsurface):
                 geometry["body"] = _within(surface.prim.GetPath(), space.root)  # Its material cannot stand for it.
-            points, transform = recentered(geometry.pop("points"), surface.scope.transform)
+            points, transform = recentered(points, surface.scope.transform, origin)
             whole = dict(
                 points=points.astype(numpy.float32, copy=False),
                 transform=transform[:, :3],
@@ -505,6 +489,8 @@ class SceneWriter:
             transforms = keys_of_copies(self._context, copies.prim, copies.scope, batch)
             for part in parts:
                 key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
+                if transforms.shape[1] > 1 and self._context.shutter().drifts:
+                    fields["drifts"] = True
                 self._stream.write("instances", prototype=key, key_count=transforms.shape[1], transforms=transforms[..., :3], **fields, **numbers)
             numbers = {name: number + len(transforms) for name, number in numbers.items()}
             require_few_lights(len(space.lights) + len(transforms) * len(prototype.lights))

@@ -34,6 +34,8 @@ class Shutter:
     frame: float
     opens: float = 0  # In time codes from the frame.
     closes: float = 0
+    # Only the frame's own time is shown, and motion serves its vectors. All else must be as it is with no shutter.
+    drifts: bool = False
 
     @property
     def is_open(self) -> bool:
@@ -44,7 +46,7 @@ class Shutter:
         return self.opens * self.closes <= 0
 
     def scaled(self, scale: float) -> "Shutter":
-        return Shutter(self.frame, self.opens * scale, self.closes * scale)
+        return Shutter(self.frame, self.opens * scale, self.closes * scale, self.drifts)
 
     def time_at(self, share: float) -> float:
         return self.frame + self.opens + (self.closes - self.opens) * share

@@ -139,10 +139,13 @@ def keys_of_copies(
             return still
         spans = 1
     # A key between each two shows Ferry what the transform turns about.
-    return numpy.stack(
+    keys = numpy.stack(
         [motion.at(time) for time in shutter.times(spans * (2 if scope.motion else 1))],
         axis=1,
     )
+    if shutter.drifts:
+        keys[:, :1] = still  # To the last bit.
+    return keys
 
 
 def with_keys(

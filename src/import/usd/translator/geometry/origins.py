@@ -25,8 +25,8 @@ def translation(offset):
     return matrix
 
 
-def recentered(points, transform):
+def recentered(points, transform, origin):
     """The points about their origin, and the transform that leaves them where they were."""
-    if not (origin := origin_of(points)).any():
+    if not origin.any():
         return points, transform
     return (points - origin).astype(numpy.float32, copy=False), compose(translation(origin), transform)

@@ -129,7 +129,7 @@ def read_spheres(context, primvars, prim, scope, look):
         return Spheres(centres, radii, uvs, keeps_radius)
     # Every batch asks for the same few times.
     kept = functools.lru_cache(max(context.request.memory // (8 * centres.nbytes + 1), 8))(motion.at)
-    times = shutter_of(context, scope).telling_times(motion.corners) if keeps_radius else ()
+    times = shutter_of(context, scope).telling_times(motion.corners) if keeps_radius and not context.shutter().drifts else ()
     spheres = Spheres(centres, radii, uvs, keeps_radius, dataclasses.replace(motion, at=kept), numpy.arange(len(centres)))
     if not any((abs(kept(time)[1] - radii) > TOO_FAR * abs(radii)).any() for time in times):
         return spheres

@@ -114,7 +114,7 @@ class Volume:
         if not self._speeds:
             return {}
         self._context.stage.is_animated = True
-        if not shutter.is_open:
+        if not shutter.is_open or shutter.drifts:
             return {}
         grids = list(map(self._grid, next((names for names in VELOCITIES if self._fields.keys() >= set(names)), [])))
         if not grids or any(grids) != all(grids):
@@ -158,7 +158,7 @@ class Volume:
         grid, index = context.get(asset, "fieldName") or name, context.get(asset, "fieldIndex", 0)
         label = context.stage.names.of(file.resolvedPath, os.path.basename(file.path))
         place = self._places.of(asset.GetPath())
-        if is_flat(place) and not place.motion:
+        if is_flat(place) and (not place.motion or self._context.shutter().drifts):
             return None
         stated = {"class": kind} if (kind := context.get(asset, "fieldClass")) in ("levelSet", "staggered") else {}
         return {**locate(file.resolvedPath), "name": label, "grid": f"{grid}[{index}]" if index > 0 else grid, "place": place, **stated}

@@ -2,7 +2,7 @@
 
 import dataclasses
 
-from pxr import Sdf, Usd, UsdGeom
+from pxr import Sdf, Usd, UsdGeom, UsdShade
 
 from composition.bindings import bound_material
 from composition.overrides import refuse_lost_inputs
@@ -16,7 +16,7 @@ from shading.programs.slots import Slots
 from shading.programs.steps import within_limits
 from shading.surfaces import plain_surface
 from shading.terminals import NODES, read_material
-from shot.lamps import is_a_changing_lamp
+from shot.lamps import brightest_times, changes, ever_has_size, is_ever_a_lamp
 from shot.mesh_lights import as_light, is_mesh_light
 from stream import digest
 
@@ -60,6 +60,7 @@ class Looks:
         self._primvars_read = {}  # By each material.
         self._known = {}
         self._written = set()
+        self._changing_lamps = set()  # The paths of materials.
         self.overrides = {}  # For the shot, by name.
 
     def binding_of(self, prim):
@@ -81,6 +82,10 @@ class Looks:
         if leaves_edges(look) and leaves_edges(look := self._look_of(gprim, scope, subset, may_vary, leaves_edges=True)):
             self._context.unsupported(gprim, "textures", "an image that should be black, or one colour, beyond its edges is clamped")
         return look
+
+    def _note_lamp(self, material: UsdShade.Material | None, gprim: Usd.Prim) -> None:
+        if material and not self._context.has_lamp and material.GetPath() in self._changing_lamps:
+            self._context.has_lamp = ever_has_size(gprim)
 
     def _look_of(self, gprim: Usd.Prim, scope: Scope, subset: Usd.Prim | None, may_vary: bool, leaves_edges: bool) -> Look:
         material, _ = self.binding_of(subset or gprim)
@@ -105,6 +110,7 @@ class Looks:
             forms = [one and (one.values if one.is_constant else (one.interpolation, one.values.shape[1], one.table)) for one in map(find, names)]
             return None if is_light else (traits, digest(forms))
 
+        self._note_lamp(material, gprim)
         if traits in self._primvars_read and (look := self._known.get(key_for(self._primvars_read[traits]))):
             return look
         reader = _PrimvarReader(find, tabled)
@@ -116,8 +122,12 @@ class Looks:
             transmits = not values.is_constant(surface.get("transmission_weight", values.ZERO), 0)
             look = self._write(material, gprim, surface, *traits[2:])
             look = dataclasses.replace(look, light=light, has_subsurface=has_subsurface, transmits=transmits)
-        if material and self._context.stage.is_animated and not self._context.has_lamp and traits not in self._primvars_read:
-            self._context.has_lamp = is_a_changing_lamp(material.GetPrim())
+        if material and self._context.stage.is_animated and traits not in self._primvars_read and changes(material.GetPrim()):
+            if is_ever_a_lamp(material.GetPrim()):
+                self._changing_lamps.add(material.GetPath())
+                self._note_lamp(material, gprim)
+            for time in sorted(brightest_times(material.GetPrim())):
+                self._context.stream.write("glow", frame=time)
         # Which primvars are read may depend on their values, so the list may grow.
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
         if key := key_for(names):

@@ -102,21 +102,24 @@ class Framing:
     def shutter(self) -> Shutter:
         """That over which the stage is read. A shot that asks for a shorter one shows a part of it."""
         frame, asked = self._context.time.GetValue(), self._context.request.shutter
-        opens, closes = self._own_shutter() if self._needs_vectors() or not self._is_sharp() else (0, 0)
+        opens, closes = (0, 0) if self._is_sharp() else self._own_shutter()
         if asked is not None and asked > (closes - opens) * (1 + 1e-6):
             return Shutter(frame, 0, asked)
         if closes == opens:
-            return Shutter(frame, 0, SHUTTER_OF_VECTORS if self._needs_vectors() else 0)
+            if not self._needs_vectors():
+                return Shutter(frame)
+            opens, closes = self._own_shutter()
+            return Shutter(frame, 0, closes - opens or SHUTTER_OF_VECTORS, drifts=True)
         # A sharp frame is at its own time, so the shutter is slid until it holds that.
-        slide = min(max(0, opens), closes) if asked == 0 or self._is_sharp() else 0
+        slide = min(max(0, opens), closes) if asked == 0 else 0
         return Shutter(frame, opens - slide, closes - slide)
 
     def shutter_keys(self) -> View:
         """Those of the shot of an animated stage."""
         shutter = self.shutter()
         keys: View = {"source_shutter": shutter.closes - shutter.opens, "source_shutter_open": shutter.opens}
-        if shutter.is_open and (self._is_sharp() or not (self._context.request.shutter or any(self._own_shutter()))):
-            keys["shutter_range"] = [min(max(0, -shutter.opens / keys["source_shutter"]), 1)] * 2
+        if shutter.drifts:
+            keys["shutter_range"] = [0, 0]
         return keys
 
     def _own_shutter(self) -> tuple[float, float]:

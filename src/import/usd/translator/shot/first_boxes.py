@@ -39,6 +39,12 @@ class FirstBoxes:
         time = self._first_time(prim)
         return None if time is None else numpy.array(UsdGeom.XformCache(time).GetLocalToWorldTransform(prim))
 
+    def times_of_showing(self, prim: Usd.Prim) -> set[float]:
+        """The first at which it shows, if it is hidden at some other."""
+        switches = filter(None, map(_switch_of, map(prim.GetStage().GetPrimAtPath, prim.GetPath().GetPrefixes())))
+        time = self._first_time(prim) if any(map(Usd.Attribute.ValueMightBeTimeVarying, switches)) else None
+        return set() if time is None else {time}
+
     def _first_time(self, prim: Usd.Prim) -> float | None:
         path = prim.GetPath() if _switch_of(prim) else prim.GetPath().GetParentPath()
         if path not in self._last_time:

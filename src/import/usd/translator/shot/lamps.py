@@ -1,11 +1,12 @@
-"""Whether a material is a lamp at any frame: a whole surface that is brighter than white, as in ../../../default_shot.cpp."""
+"""Whether a material is a lamp at any frame: a whole surface that is brighter than white, as in ../../../default_shot.cpp.
+Any other glow must be measured, so this also finds the frames at which to do that."""
 
 import contextlib
 import math
 from collections.abc import Iterator
 
 import numpy
-from pxr import Usd, UsdShade
+from pxr import Usd, UsdGeom, UsdShade
 
 from composition.distinct import distinct_prims
 from shading.terminals import terminal_outputs
@@ -13,6 +14,7 @@ from stream import FAULTS_OF_VALUES
 
 # The inputs whose product a surface emits. The first is zero by default, and the other one.
 EMISSIONS = (("emissiveColor",), ("emission", "emission_color"), ("emission_luminance", "emission_color"), ("emissive", "emissive_strength"))
+SCALES = (UsdGeom.XformOp.TypeScale, UsdGeom.XformOp.TypeTransform)
 
 
 def is_ever_a_lamp(material: Usd.Prim) -> bool:
@@ -23,10 +25,61 @@ def is_ever_a_lamp(material: Usd.Prim) -> bool:
     return False
 
 
-def is_a_changing_lamp(material: Usd.Prim) -> bool:
-    """One that never changes is better judged by what is baked of it."""
+def changes(material: Usd.Prim) -> bool:
+    """A glow that never changes is better judged by what is baked of it."""
     attributes = (attribute for prim in distinct_prims(material) for attribute in prim.GetAuthoredAttributes())
-    return any(map(Usd.Attribute.ValueMightBeTimeVarying, attributes)) and is_ever_a_lamp(material)
+    return any(map(Usd.Attribute.ValueMightBeTimeVarying, attributes))
+
+
+def may_glow(material: Usd.Prim) -> bool:
+    ports = (shader.GetInput(first) for shader in _drawn_shaders(UsdShade.Material(material)) for first, *_ in EMISSIONS)
+    return any(port.HasConnectedSource() or _peak_of(port, 0) for port in ports if port)
+
+
+def brightest_times(material: Usd.Prim) -> set[float]:
+    """For each input that changes and leads to an emission, the first time at which it is greatest."""
+    names = {name for inputs in EMISSIONS for name in inputs}
+    pending = [port for shader in _drawn_shaders(UsdShade.Material(material)) for port in map(shader.GetInput, names) if port]
+    times, seen = set(), set()
+    while pending:
+        for source in pending.pop().GetValueProducingAttributes():
+            if UsdShade.Output.IsOutput(source) and source.GetPrimPath() not in seen:
+                seen.add(source.GetPrimPath())
+                pending += UsdShade.ConnectableAPI(source.GetPrim()).GetInputs()
+            elif len(samples := source.GetTimeSamples()) > 1:
+                with contextlib.suppress(*FAULTS_OF_VALUES):
+                    times.add(samples[numpy.argmax([numpy.sum(numpy.asarray(source.Get(time), float)) for time in samples])])
+    return times
+
+
+def ever_has_size(prim: Usd.Prim) -> bool:
+    return all(any(area for _, area in _areas_of(scale)) for scale in _scales_over(prim))
+
+
+def largest_times(prim: Usd.Prim) -> set[float]:
+    """For each scale on the way to it that changes its areas much, the first time at which they are greatest."""
+    courses = (dict(_areas_of(scale)) for scale in _scales_over(prim))
+    return {max(areas, key=areas.__getitem__) for areas in courses if max(areas.values()) > 2 * min(areas.values())}
+
+
+def _scales_over(prim: Usd.Prim) -> Iterator[UsdGeom.XformOp]:
+    while prim and not prim.IsPseudoRoot():
+        if posed := UsdGeom.Xformable(prim):
+            yield from (one for one in posed.GetOrderedXformOps() if one.GetOpType() in SCALES and not one.IsInverseOp())
+            if posed.GetResetXformStack():
+                return
+        prim = prim.GetParent()
+
+
+def _areas_of(scale: UsdGeom.XformOp) -> Iterator[tuple[float, float]]:
+    """The time of each sample, and the most that it makes of a unit of area. A spline has no samples to go by."""
+    times = scale.GetTimeSamples()
+    for time in times or [0]:
+        axes = numpy.identity(3)
+        if times or not scale.MightBeTimeVarying():
+            with contextlib.suppress(*FAULTS_OF_VALUES):
+                axes = numpy.array(scale.GetOpTransform(time))[:3, :3]
+        yield time, float(abs(numpy.cross(axes, axes[[1, 2, 0]])).max())
 
 
 def _drawn_shaders(material: UsdShade.Material) -> Iterator[UsdShade.Shader]:

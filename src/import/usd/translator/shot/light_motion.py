@@ -53,6 +53,8 @@ def own_stretch(context: Context, prim: Usd.Prim, scope: Scope, light: Any) -> B
     motion = change_by(context, scope, attributes.values(), stretch_at)
     if not motion or (is_ball and light.sizes["radius"] == 0 and context.get(prim, "treatAsPoint")):
         return Batch(numpy.identity(4)[None])
+    if context.shutter().drifts and not all(light.sizes[name] for name in attributes):
+        return Batch(numpy.identity(4)[None])
     for name in attributes:
         times = shutter_of(context, scope).times(SPANS[-1])
         light.sizes[name] = light.sizes[name] or max(abs(size_at(name, time)) for time in times)

@@ -219,7 +219,15 @@ def _refuse(context: Context, light: Light, kind: str, text: str) -> None:
 
 def _course_of(context: Context, light: Light, keys: numpy.ndarray) -> Course:
     with blaming(light.path):
+        if len(keys) > 1 and context.shutter().drifts:
+            return Course(keys[:1], [])
         return steadied(light, keys, functools.partial(_refuse, context, light, "motion"))
+
+
+def _drift_of(light: Light, placed: dict[str, Any], keys: numpy.ndarray) -> dict[str, Any]:
+    """The motion of a light that has been placed as a still one. A mesh light's vectors are its surface's."""
+    found = {} if light.shape is not None else motion_keys(light, placed, steadied(light, keys, lambda _: None))
+    return {"motion": found["motion"]} if "motion" in found else {}
 
 
 def place_lights(context, lights, objects):
@@ -227,9 +235,10 @@ def place_lights(context, lights, objects):
     lists = {key: ObjectLists(context, objects) for key in LINKS if any(key in light.links for light, _ in lights)}
     placed, shapes = [], []
     room = 0
+    given = [keys for _, keys in lights]
     lights = [(light, _course_of(context, light, keys)) for light, keys in lights]
     placers = choose_placers([(light, course.keys) for light, course in lights])
-    for (light, course), (placer, is_approximate) in zip(lights, placers):
+    for (light, course), (placer, is_approximate), own in zip(lights, placers, given):
         transform = course.keys[0]
         refuse = functools.partial(_refuse, context, light, "lights")
         if is_approximate:
@@ -241,6 +250,9 @@ def place_lights(context, lights, objects):
             room += len(course.keys) + len(keys.get("triangles", ())) // TRIANGLES_A_LIGHT
             require_room_for_lights(context, room)
             keys = require_finite(keys) | light.keys | motion_keys(light, keys, course)
+            if len(own) > 1 and context.shutter().drifts:
+                keys |= _drift_of(light, keys, own)
+                room += len(keys.get("motion", ()))
             keys |= light.filters.keys_for(keys, course.keys) | ({"id": light.id} if light.id else {})
             for key, link in light.links.items():
                 if (patterns := lists[key].patterns_for(link)) is not None:

@@ -106,7 +106,7 @@ def _has_exact_area(context: Context, gprim: Usd.Prim, scope: Scope, surface: Su
 def _keeps_area(context: Context, gprim: Usd.Prim, scope: Scope, area: float) -> bool:
     """While the shutter is open. A glow has one brightness throughout."""
     motions = [one for one in (scope.motion, change_of_form(context, gprim, scope, lambda _: None)) if one]
-    if not motions:
+    if not motions or context.shutter().drifts:
         return True
     times = shutter_of(context, scope).telling_times(frozenset().union(*(one.corners for one in motions)))
     areas = (_area_of(context.at(time), gprim, scope.but(transform=scope.transform_at(time))) for time in times)

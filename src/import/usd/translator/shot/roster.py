@@ -15,7 +15,7 @@ from context import Context
 from geometry.movers import is_animated
 from shading.looks import name_of
 from shot.first_boxes import NOTHING, FirstBoxes, Points
-from shot.lamps import is_ever_a_lamp
+from shot.lamps import brightest_times, ever_has_size, is_ever_a_lamp, largest_times, may_glow
 from shot.lights import GROUP_ATTRIBUTES, group_name
 from shot.mesh_lights import is_of_the_shot
 from shot.settings import RenderSettings
@@ -33,6 +33,7 @@ class Contents:
     lights: set[tuple[str, str, bool]] = dataclasses.field(default_factory=set)
     has_lighting: bool = False
     has_lamp: bool = False
+    may_glow: bool = False
     varies: bool = False
     box: Points | None = None
 
@@ -40,7 +41,8 @@ class Contents:
 class Roster:
     def __init__(self, context: Context, settings: RenderSettings) -> None:
         self.cameras: set[str] = set()  # The paths of those that this frame hides.
-        self._are_lamps: dict[Sdf.Path, bool] = {}  # By material.
+        self._glows: dict[Sdf.Path, Contents] = {}  # By material.
+        self._glow_times: set[float] = set()
         self._context = context
         self._stage = context.stage
         self._settings = settings
@@ -170,11 +172,26 @@ class Roster:
         material, _ = bound_material(prim, self._settings.binding_purposes)
         if not material:
             return str(name_of(prim)) if prim.IsA(UsdVol.Volume) else "default"
-        if lit and not self._context.has_lamp:
-            if material.GetPath() not in self._are_lamps:
-                self._are_lamps[material.GetPath()] = is_ever_a_lamp(material.GetPrim())
-            lit.has_lamp |= self._are_lamps[material.GetPath()]
+        if lit:
+            if (glow := self._glows.get(material.GetPath())) is None:
+                glow = Contents(has_lamp=is_ever_a_lamp(material.GetPrim()), may_glow=may_glow(material.GetPrim()))
+                self._glows[material.GetPath()] = glow
+                self._write_glow_times(brightest_times(material.GetPrim()) if glow.may_glow else ())
+            lit.has_lamp |= self._shows_a_lamp(prim, glow)
+            lit.may_glow |= glow.may_glow
         return str(name_of(material))
+
+    def _shows_a_lamp(self, prim: Usd.Prim, contents: Contents) -> bool:
+        """If the prim's glow may come and go with it, this also writes when to measure that."""
+        if not contents.may_glow or self._context.has_lighting or not ever_has_size(prim):
+            return False
+        self._write_glow_times(largest_times(prim) | self._boxes.times_of_showing(prim))
+        return contents.has_lamp
+
+    def _write_glow_times(self, times: Iterable[float]) -> None:
+        for time in sorted(set(times) - self._glow_times):
+            self._glow_times.add(time)
+            self._context.stream.write("glow", frame=time)
 
     def _with_box(self, contents: Contents, prim: Usd.Prim) -> Contents:
         if contents.box is None and contents.parts:
@@ -183,7 +200,7 @@ class Roster:
 
     def _write(self, prim: Usd.Prim, contents: Contents) -> None:
         path = str(prim.GetPath())
-        self._context.has_lamp |= contents.has_lamp
+        self._context.has_lamp |= self._shows_a_lamp(prim, contents)
         if prim.IsA(UsdGeom.PointInstancer):
             lights = [(name, f"{path}#", group) for name, group, _ in contents.lights]
         elif loads_as_instance(prim):
