@@ -1,5 +1,6 @@
 #include "import/pbrt/pbrt_importer.h"
 
+#include "base/system/file.h"
 #include "import/parse_number.h"
 #include "import/pbrt/material_library.h"
 #include "import/pbrt/media.h"
@@ -63,15 +64,33 @@ struct Builders {
   WorldBuilder world;
 };
 
+// Holds a scene's text files to one version, though each is open only for a part of the import.
+class TextFiles {
+ public:
+  InputStream open(const fs::path& path) {
+    const auto [entry, is_new] = stamps_.try_emplace(path.native());
+    if (is_new) entry->second = Stamp::of_file(path);
+    return InputStream(path, entry->second);
+  }
+  bool has(const fs::path& path) const { return stamps_.contains(path.native()); }
+  void require_unchanged() const {
+    for (const auto& [path, stamp] : stamps_) stamp.require_unchanged(File::open(path));
+  }
+
+ private:
+  std::map<std::string, Stamp> stamps_;
+};
+
 // Follows a scene's directives, and keeps the graphics state. Without builders, it only collects
 // the definitions.
 class Interpreter {
  public:
-  Interpreter(const Context& context, Definitions& definitions, Builders* builders)
-      : context_(context), definitions_(definitions), builders_(builders) {}
+  Interpreter(const Context& context, TextFiles& files, Definitions& definitions,
+              Builders* builders)
+      : context_(context), files_(files), definitions_(definitions), builders_(builders) {}
 
   RenderOptions run(const fs::path& path) && {
-    read_file(path, InputStream(path));
+    read_file(path, files_.open(path));
     if (!blocks_.empty()) {
       blocks_.back().place.fail("{0}Begin has no {0}End", blocks_.back().kind);
     }
@@ -99,7 +118,8 @@ class Interpreter {
 
   void include(const std::string& name, const Place& place) {
     const fs::path path = context_.resolve(name, place);
-    InputStream input = place.blame([&] { return InputStream(path); });
+    if (!files_.has(path)) context_.count_entry(place, path.native().size() + sizeof(Stamp));
+    InputStream input = place.blame([&] { return files_.open(path); });
     std::error_code ignored;
     if (std::ranges::count(open_files_, fs::weakly_canonical(path, ignored)) > 0) {
       place.fail("include loop: {} is already being read", path.string());
@@ -389,6 +409,7 @@ class Interpreter {
   }
 
   const Context& context_;
+  TextFiles& files_;
   Definitions& definitions_;
   Builders* builders_;
   RenderOptions options_;
@@ -410,12 +431,14 @@ ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, War
                          const ImportOptions&) {
   UdimSink tiled(sink);
   const pbrt::Context context{path.parent_path(), sink.scratch(), tiled, warnings};
+  pbrt::TextFiles files;
   pbrt::Definitions definitions(
-      context, [&] { pbrt::Interpreter(context, definitions, nullptr).run(path); });
+      context, [&] { pbrt::Interpreter(context, files, definitions, nullptr).run(path); });
   pbrt::Builders builders(context, definitions);
   ImportedShot imported =
-      pbrt::Interpreter(context, definitions, &builders).run(path).to_shot(context);
+      pbrt::Interpreter(context, files, definitions, &builders).run(path).to_shot(context);
   imported.shot.lights = builders.world.finish();
+  files.require_unchanged();
   return imported;
 }
 
