@@ -8,6 +8,8 @@
 namespace ferry {
 namespace {
 
+using Clock = std::chrono::system_clock;
+
 struct Watch {
   std::mutex mutex;
   FileVersions* by = nullptr;
@@ -23,6 +25,22 @@ void set_watcher(FileVersions* versions) {
   the_watch().by = versions;
 }
 
+// A time in the future is that of a file server whose clock is ahead, and tells nothing.
+bool has_changed_since(const std::filesystem::path& path, Clock::time_point since) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return false;
+  const Clock::time_point changed =
+      Clock::from_time_t(status.st_ctim.tv_sec) + std::chrono::nanoseconds(status.st_ctim.tv_nsec);
+  return changed > since && changed <= Clock::now();
+}
+
+[[noreturn]] void refuse(const std::filesystem::path& path) {
+  throw BadInput(
+      "{}: has changed since the sequence began, so its later frames would not match the earlier "
+      "ones; start it again",
+      path.string());
+}
+
 }  // namespace
 
 FileVersions::Version FileVersions::Version::of(const struct stat& status) {
@@ -34,22 +52,26 @@ FileVersions::Version FileVersions::Version::of(const struct stat& status) {
 void FileVersions::watch(const std::function<void()>& read) {
   const auto stop = [](FileVersions* /*versions*/) { set_watcher(nullptr); };
   std::unique_ptr<FileVersions, decltype(stop)> watching(this, stop);
+  if (first_read_.empty()) began_ = Clock::now();
   set_watcher(this);
   read();
   watching.reset();
+  for (const auto& [path, version] : newly_read_) {
+    if (names_.contains(path.filename()) && has_changed_since(path, began_)) refuse(path);
+  }
+  for (const auto& [path, version] : newly_read_) names_.insert(path.filename());
+  first_read_.merge(newly_read_);
   for (const auto& [path, version] : first_read_) {
     struct stat status {};
-    if (::stat(path.c_str(), &status) != 0 || Version::of(status) == version) continue;
-    throw BadInput(
-        "{}: has changed since the sequence began, so its later frames would not match the earlier "
-        "ones; start it again",
-        path.string());
+    if (::stat(path.c_str(), &status) == 0 && Version::of(status) != version) refuse(path);
   }
 }
 
 void FileVersions::note(const std::filesystem::path& path, Version version) {
   const std::lock_guard lock(the_watch().mutex);
-  if (the_watch().by != nullptr) the_watch().by->first_read_.emplace(path, version);
+  FileVersions* versions = the_watch().by;
+  if (versions != nullptr && !versions->first_read_.contains(path))
+    versions->newly_read_.emplace(path, version);
 }
 
 }  // namespace ferry

@@ -30,5 +30,25 @@ TEST(FileVersions, OnlyAChangeToWhatWasReadEndsASequence) {
   EXPECT_THROW(versions.watch([] {}), BadInput);
 }
 
+TEST(FileVersions, SoDoesANewFileThatMayHideOneThatWasRead) {
+  const TemporaryDraft folder;
+  const auto save = [&](const char* place) {
+    std::filesystem::create_directory(folder.path() / place);
+    std::filesystem::path path = folder.path() / place / "tree.usd";
+    write_file_atomically(path, bytes_of("a"));
+    Stamp::of_file(path);  // It waits for the file system's clock to tick.
+    return path;
+  };
+  const std::filesystem::path first = save("first");
+  const std::filesystem::path second = save("second");
+  FileVersions versions;
+  versions.watch([&] { Stamp::of_file(first); });
+  EXPECT_NO_THROW(versions.watch([&] { Stamp::of_file(second); }));
+
+  save("unread");
+  const std::filesystem::path own = save("own");
+  EXPECT_THROW(versions.watch([&] { Stamp::of_file(own); }), BadInput);
+}
+
 }  // namespace
 }  // namespace ferry
