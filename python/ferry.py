@@ -65,27 +65,32 @@ def _error_from(refusal):
 
 
 class Farm:
-    """`file` is a farm file, by default $FERRY_FARM. A call gives up once no leader has answered
-    for `patience` seconds. `program` is the ferry that `Job.save` runs. Threads may share it."""
+    """`file` is a farm file, or an open farm's URLs with commas between, by default $FERRY_FARM.
+    A call gives up once no leader has answered for `patience` seconds. `program` is the ferry that
+    `Job.save` runs. Threads may share it."""
 
     def __init__(self, file=None, patience=30, program="ferry"):
         file = file or os.environ.get("FERRY_FARM")
         if not file:
             raise BadInput("which farm? Name its farm file, or set FERRY_FARM", "BAD_INPUT")
-        self.file = os.path.abspath(
+        is_list = str(file).startswith("http://")
+        self.file = file if is_list else os.path.abspath(
             os.path.join(file, "farm.json") if os.path.isdir(file) else file
         )
         self.patience = patience
         self.program = program
         try:
-            with open(self.file) as text:
-                record = json.load(text)
+            if is_list:
+                record = {"coordinators": file.rstrip(",").split(",")}
+            else:
+                with open(self.file, encoding="utf-8-sig") as text:
+                    record = json.load(text)
             self._coordinators = record["coordinators"]
             self._leader = self._coordinators[0]
             self._token = record.get("token")
             # The farm's own authority is the only one trusted, and a token never goes without TLS.
             self._tls = ssl.create_default_context(cadata=record["ca"]) if self._token else None
-        except (OSError, ValueError, LookupError) as error:
+        except (OSError, ValueError, LookupError, TypeError) as error:
             raise BadInput(f"{file}: is not a farm file: {error!r}", "BAD_INPUT") from error
 
     def status(self):
@@ -97,7 +102,11 @@ class Farm:
         return self.call("GET", "/v1/scenes/" + urllib.parse.quote(name, safe=""))
 
     def job(self, number):
-        return Job(self, number)
+        """`number` may be the line that `ferry submit --detach` prints."""
+        try:
+            return Job(self, int(number))
+        except ValueError as error:
+            raise BadInput(f"{number!r} is not a job's number", "BAD_INPUT") from error
 
     def submit(self, scene, shot=None, changes=None, **order):
         """Returns the Job, once it is acknowledged.
@@ -184,6 +193,8 @@ class Farm:
             connection.request(method, path, text, headers)
             response = connection.getresponse()
             return response.status, json.load(response)
+        except http.client.InvalidURL as error:
+            raise BadInput(str(error), "BAD_INPUT") from error
         except (OSError, ValueError, http.client.HTTPException) as error:
             return http.HTTPStatus.SERVICE_UNAVAILABLE, {"message": repr(error)}
         finally:

@@ -22,11 +22,14 @@ TASK = pathlib.Path(__file__).resolve().with_name("task.sh")
 
 # A value that may name one of a shot's images, as it is or at some frame.
 IMAGE = re.compile(rb'"(?:image|gobo|ies|-?\d+)"\s*:\s*("(?:\\["\\/bfnrt]|\\u[0-9a-fA-F]{4}|[^"\\\0-\x1f])*")')
+# A comment, or a string, in which none starts.
+COMMENT = re.compile(rb'("(?:\\.|[^"\\])*")|//[^\r\n]*|/\*.*?\*/', re.DOTALL)
 
 
 def pins(shot_file: pathlib.Path) -> list[str]:
     """Each frame reads the shot and its images for itself, so it checks that they are those of the launch."""
-    named = {shot_file.parent / json.loads(name.decode(errors="replace")) for name in IMAGE.findall(shot_file.read_bytes())}
+    text = COMMENT.sub(rb"\1", shot_file.read_bytes())
+    named = {shot_file.parent / json.loads(name.decode(errors="replace")) for name in IMAGE.findall(text)}
     files = [shot_file, *sorted(filter(os.path.isfile, named))]
     return [word for file in files for word in ("--pin", hashlib.sha256(file.read_bytes()).hexdigest(), str(file))]
 

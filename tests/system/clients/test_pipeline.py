@@ -91,6 +91,18 @@ class Client(PipelineTest):
             shot = self.write("shot.json", json.dumps(changes | {"base": name}))
             self.assert_is_render("saved.exr", shot, DRAFT)
 
+    def test_it_takes_a_farm_and_a_job_as_the_program_does(self):
+        self.start_with_harbor()
+        printed = self.ferry("submit", "harbor", "--resolution", "8x8", "--spp", 1, "--detach").stdout
+        marked = self.write("marked.json", self.farm.file.read_text().encode("utf-8-sig"))
+        for address in (marked, ",".join(self.farm.record["coordinators"])):
+            farm = self.connect(address)
+            self.assertEqual(farm.job(printed).wait()["job"], int(printed))
+            farm.job(printed).save(self.folder / "saved.exr")
+        self.assertRaises(ferry.BadInput, farm.job, "")
+        self.assertRaises(ferry.BadInput, farm.call, "GET", "/v1/scenes/a b")
+        self.assertRaises(ferry.BadInput, ferry.Farm, self.write("list.json", "[]"))
+
     def test_an_override_of_a_material_that_the_scene_lacks_is_refused(self):
         with self.assertRaisesRegex(ferry.BadInput, 'no material "Bronze age"'):
             self.start_with_harbor().submit("harbor", None, DRAFT | {"materials": [{"name": "Bronze age", "roughness": 0}]})
@@ -304,6 +316,13 @@ class Examples(PipelineTest):
         stderr = task.communicate()[1]
         self.assertEqual(task.returncode, 0, stderr)
         self.assert_same_image("7.exr", self.reference(self.scene, "--shot", shot, "--frames", 7))
+
+    def test_an_opencue_job_pins_the_images_that_are_not_commented_out(self):
+        files = [self.write(name, name) for name in ("new.exr", "old.exr", "sky/day.exr")]
+        shot = self.write("shot.json", """{"lights": [
+            {"image": /* "old.exr" */ "new.exr"}, {"image": // "image": "old.exr"
+            "sky//day.exr"}]}""")
+        self.assertEqual(launch.pins(shot)[2::3], [str(file) for file in (shot, files[0], files[2])])
 
     def test_the_documents_script(self):
         self.start_with_harbor()
