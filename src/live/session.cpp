@@ -25,6 +25,11 @@ std::string first_text_of(const fs::path& file) {
   return fs::exists(file) ? std::string(text_of(read_file(file))) : "{}\n";
 }
 
+// It may have been removed since the session began.
+void restore_folder_of(const fs::path& file) {
+  fs::create_directories(fs::absolute(file).parent_path());
+}
+
 bool holds(const fs::path& file, const std::string& text) try {
   return fs::is_regular_file(file) && text_of(read_file(file)) == text;
 } catch (const Error&) {
@@ -202,7 +207,7 @@ void Session::warn_of(std::string notice) {
 }
 
 fs::path Session::rescue(const std::string& text) const {
-  fs::create_directories(fs::absolute(options_.file).parent_path());  // It may have been removed.
+  restore_folder_of(options_.file);
   fs::path path = fs::path(options_.file).replace_extension(".unsaved.json");
   for (int number = 2; fs::exists(fs::symlink_status(path)); ++number) {
     if (holds(path, text)) return path;
@@ -334,6 +339,7 @@ void Session::save(const std::string& name) {
   const std::lock_guard lock(mutex_);
   read_file_if_saved();
   const std::string text = copy_.text();
+  restore_folder_of(options_.file);
   if (!name.empty()) {
     check_file_name(name);
     const fs::path path = options_.file.parent_path() / name;

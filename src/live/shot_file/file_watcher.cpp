@@ -1,8 +1,10 @@
 #include "live/shot_file/file_watcher.h"
 
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "base/error.h"
 #include "base/system/file.h"
 
 namespace ferry {
@@ -49,6 +51,14 @@ void FileWatcher::save(std::string text) {
     }
     ::fchmod(draft, old.st_mode & ACCESSPERMS);
   }
+  // The sync is slow, so the last look comes after it. Other sessions wait from then until the
+  // rename, if the file system has such locks.
+  file.draft().sync();
+  const File folder = File::open(fs::absolute(target).parent_path());
+  ::flock(folder.descriptor(), LOCK_EX);
+  if (const Bytes now = fs::exists(target) ? read_file(target) : Bytes();
+      !now.empty() && text_of(now) != text_)
+    throw BadInput("another program has just saved the file; save again, to add your changes");
   file.commit();
   text_ = std::move(text);
 }

@@ -40,6 +40,13 @@ class Saving(LiveTest):
             self.live.ask("save")
         self.assertTrue(self.file.exists())
 
+    def test_so_is_one_whose_folder_was_deleted(self):
+        self.set_up(1, json.dumps(VIEW))
+        self.file.unlink()
+        self.file.parent.rmdir()
+        self.live.ask("save")
+        self.assertEqual(json.loads(self.file.read_text()), VIEW)
+
 
 class Regrouping(LiveTest):
     def open_street(self, **shot):

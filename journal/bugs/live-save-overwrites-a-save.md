@@ -1,0 +1,17 @@
+# Save in `ferry live` replaced what another program had just saved
+
+**Status:** fixed. **Kind:** lost edit. **Reproductions:** its test.
+
+**How it showed.** Two sessions on one shot file saved at once. One's change was gone from the file and from its page, and nothing said so.
+
+**Found by.** An independent tester of the clients and connectors.
+
+**Cause.** The file was last looked at before the new text was written and synced.
+
+**Fix.** It is looked at again after the sync, under a lock on its folder, and Save is refused if it has changed. The next Save has both changes. An editor takes no such lock, so its save can still fall just between that look and the rename.
+
+**Test.** `live.FileWatcher.ASaveReplacesOnlyATextThatHasBeenSeen`.
+
+**Cost.** One more reading and sync for each Save.
+
+**Attempts to break it.** None yet by anyone but its author.
