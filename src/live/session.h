@@ -24,7 +24,7 @@ class Session {
     pb::SubmitRequest order;                   // See JobChain.
     std::string scene_name;
     std::optional<OcioTransform> view;
-    // Like `read_shot`, but without what the command's options change, and it reads the source
+    // Like `read_shot`, but without what the command's options change, and it finds the scene
     // anew.
     std::function<LoadedShot(std::string_view text)> read_final;
     std::string final_name;

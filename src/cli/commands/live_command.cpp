@@ -45,7 +45,7 @@ class SessionScene {
   }
 
   const SceneOutline& outline() const { return outline_; }
-  void mark_stale() { is_stale_ = is_source_; }
+  void mark_stale() { is_stale_ = true; }
   // Pushes the source if it has been saved, and again later if that fails, since it may name a file
   // that is being saved too. It may take long, so it alone is called without the session's lock.
   void push_if_saved() {
@@ -165,7 +165,8 @@ Session::Options session_options(const LiveOptions& options, SessionScene& scene
   pb::SubmitRequest order;
   order.set_artist(options.artist.name());
   // With another name than `ferry submit` would give it, --supersede does not take it for a try.
-  const std::string label = ChosenShot{.name = file, .is_from_file = true}.label();
+  const std::string label =
+      ChosenShot{.name = file, .is_from_file = true}.label(options.import.frame);
   order.set_shot_name(label + " (live)");
   return {file,
           std::bind_front(read, std::cref(options.shot)),

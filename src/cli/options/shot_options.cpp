@@ -79,9 +79,10 @@ std::string fit_for_a_farm(const std::string& name) {
   return fmt::format("{}~{:016x}", fit.substr(0, end), hash_text(name));
 }
 
-std::string ChosenShot::label() const {
-  return is_from_file ? fit_for_a_farm(std::filesystem::path(name).filename())
-                      : as_plain_text(name);
+std::string ChosenShot::label(std::optional<double> time) const {
+  if (!is_from_file) return as_plain_text(name);
+  const std::string file = std::filesystem::path(name).filename();
+  return fit_for_a_farm(time ? fmt::format("{} at {}", file, *time) : file);
 }
 
 void ShotOptions::add_to(CLI::App& command) {

@@ -366,6 +366,22 @@ void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
   });
 }
 
+// The source that was pushed under the name, or else the only one that has been submitted under it.
+// Zero if there is none, as when the name has been removed.
+uint64_t ApiHandler::file_meant_by(const std::string& name, const HeldScene& scene) const {
+  const pb::NameRecord* named = library_.names().find(name);
+  if (named == nullptr) return 0;
+  if (named->is_kept()) return named->source();
+  std::set<uint64_t> sources;
+  for (const uint32_t number : scene.pins()) {
+    const auto job = board_.jobs().find(number);
+    if (job == board_.jobs().end()) continue;
+    const pb::JobRecord& record = job->second.record();
+    if (record.source() != 0 && record.scene_name() == name) sources.insert(record.source());
+  }
+  return sources.size() == 1 ? *sources.begin() : 0;
+}
+
 // An artist may remove only their own names for a scene, and only their own jobs' images. The
 // images go first, so that a removal that etcd has is complete. Two people may have pushed the same
 // content, so the removal of a name leaves the images that were submitted by another name or by a
@@ -379,10 +395,9 @@ void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
   if (!may_remove && !wants_only_images && !scene.record().removed())
     throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
   const bool keeps_a_name = std::ranges::count(names, removal.name()) < std::ssize(names);
+  const uint64_t own_file = file_meant_by(removal.name(), scene);
   const auto is_spared = [&](const pb::JobRecord& job) {
-    const auto named = library_.names().find(removal.name());
-    const bool is_another_file = job.source() != 0 && named != nullptr && named->is_kept() &&
-                                 named->source() != job.source();
+    const bool is_another_file = job.source() != 0 && job.source() != own_file;
     const bool is_by_that_name = !is_another_file && job.scene_name() == removal.name();
     return !removal.name().empty() && !is_by_that_name &&
            (keeps_a_name || !job.scene_name().empty());

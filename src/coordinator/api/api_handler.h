@@ -40,6 +40,7 @@ class ApiHandler {
   void store_shot(const Submission& submission, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
   void remove(const pb::ApiRequest& request, const Reply& reply);
+  uint64_t file_meant_by(const std::string& name, const HeldScene& scene) const;
   void remove(HeldScene& scene, const pb::RemoveRequest& removal, const std::string& artist);
   bool is_only_a_pointer(uint32_t number) const;
   pb::ApiResponse describe_job(uint32_t number);

@@ -68,6 +68,20 @@ class ChangedSources(FarmTest):
                 self.render(self.write("set.gltf", gltf(later)), shot, output)
             self.assert_same_image("old.exr", "new.exr")
 
+    def test_a_final_is_of_the_scene_that_a_name_or_a_folder_has_come_to_mean(self):
+        self.start_farm(2)
+        shot = self.write("shot.json", json.dumps(FILM))
+        for scene, publish in (("set", ("push", "--name", "set")), ("baked", ("bake", "-o", "baked"))):
+            self.ferry(*publish, self.write("set.gltf", gltf([lamp(-2)])))
+            arguments = scene, "--shot", shot, "--farm", self.farm.file
+            with self.subTest(scene), LiveSession(FERRY, *arguments, cwd=self.folder, stderr=subprocess.DEVNULL) as live:
+                self.ferry(*publish, self.write("set.gltf", gltf([lamp(2)])))
+                state = live.ask("final")
+                self.ferry("wait", state["final"]["job"], "-o", "final.exr")
+                self.assert_same_image("final.exr", self.render("set.gltf", {}))
+                live.await_end(state["edit"])
+                self.assert_same_image(self.write("live.exr", live.picture("exr")[1]), "final.exr")
+
     def test_undo_and_snapshots_outlast_the_renaming_of_a_changed_light(self):
         nodes = [lamp(-2), lamp(2, 1)]
         source = self.write("set.gltf", gltf(nodes, lights=("key", "fill")))

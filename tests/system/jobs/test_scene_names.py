@@ -74,6 +74,17 @@ class TwoNames(LibraryTest):
         self.ferry("remove", "kitchen", "--images")
         self.assertEqual([one["job"] for one in self.status()["jobs"]], [job])
 
+    def test_nor_does_a_second_removal_or_one_of_a_name_that_two_files_have_given(self):
+        self.start_farm(2)
+        for version, command in enumerate((("push",), ("submit", *TINY)), 1):
+            with self.subTest(command=command):
+                self.ferry(*command, self.source(f"set{version}.pbrt", version))
+                job = self.detach(self.source(f"bob/set{version}.pbrt", version), *TINY)
+                self.ferry("wait", job)
+                for _ in range(2):
+                    self.ferry("remove", f"set{version}", "--images")
+                    self.assertIn(job, self.job_numbers())
+
     def test_nor_does_it_once_the_other_has_moved_on(self):
         self.start_farm(2)
         older = self.push("test", 1)
@@ -266,6 +277,12 @@ class Names(LibraryTest):
             self.assertEqual(self.status(job)["state"], "paused")
             self.detach("set", "--shot", day, *TINY, "--supersede")
             self.assertEqual(self.status(job)["state"], "cancelled")
+
+    def test_a_try_supersedes_only_one_at_the_same_time(self):
+        shot = self.write("pan.json", '{"camera": {"fov": {"keys": {"1": 20, "50": 60}}}}')
+        order = self.source("set.pbrt", 1), "--shot", shot, "--supersede", "--time"
+        jobs = [self.hold(*order, frame) for frame in (1, 50, 50)]
+        self.assertEqual([self.status(job)["state"] for job in jobs], ["paused", "cancelled", "paused"])
 
     def test_a_full_queue_lets_a_try_replace_another(self):
         self.give_coordinators("--queue", 4)
