@@ -30,6 +30,23 @@ TEST_F(Room, LastCopiesAreHandedOverEvenIntoTheReserve) {
   EXPECT_EQ(fewest_copies(), 1);
 }
 
+TEST_F(Room, AnHeirThatCannotTakeEverythingTakesTheSceneBeforeTheTiles) {
+  for (int image = 0; image < 8; ++image) ASSERT_TRUE(is_done_within(submit(frame(8)), 60s));
+  const std::vector<Machine*> leavers = workers();
+  Machine& heir = add_worker(0);
+  uint64_t scene_bytes = 0;
+  for (const auto& entry : Crunch::scene().blobs.all()) scene_bytes += entry.second.size();
+  heir.disk.set_capacity(kDiskReserveOfJobs / 2 + scene_bytes + kMegabyte);
+  run_for(3s);
+  for (Machine* leaver : leavers)
+    leaver->running->process.run([leaver] { leaver->running->worker->hand_over([] {}); });
+  run_for(8s);
+  for (Machine* leaver : leavers) farm_.lose(*leaver);
+  for (const BlobId& id : orders_.front().blobs())
+    ASSERT_EQ(farm_.holders(Ledger::blob(id)).size(), 1);
+  EXPECT_LT(heir.disk.free_bytes(), kDiskReserveOfJobs / 2) << "the tiles take what is left";
+}
+
 TEST_F(Room, RepairsLeaveTheReserveOfAVolumeThatWorkersShare) {
   uint64_t used = 0;
   for (const Machine* machine : workers()) used += machine->disk.used_bytes();

@@ -115,7 +115,7 @@ CopySet choose_all(const Thing& thing, std::span<const WorkerNumber> incumbents,
   while (set.size() < thing.copies) {
     Need need = thing.need;
     // The second copy of one thing must not take the room of another's only one.
-    if (is_last) need = set.size() == 0 ? Need::kVital : Need::kNew;
+    if (is_last) need = set.size() == 0 ? thing.need_of_the_last : Need::kNew;
     const WorkerNumber next = choose(thing, set, need, membership);
     if (next == kNoWorker) {
       if (thing.bytes > 0 && need != Need::kNew) ask_for_room(thing, set, membership);

@@ -13,6 +13,7 @@ struct Thing {
   uint64_t lot = 0;    // The same lot gives the same holders, and even lots give even shares.
   uint64_t bytes = 0;  // Of one copy, or zero if its room has been seen to.
   Need need = Need::kRepair;
+  Need need_of_the_last = Need::kVital;  // If only workers with notice have it.
   // Whether a worker has it, or had it when it went down.
   std::function<bool(WorkerNumber)> is_on = [](WorkerNumber) { return true; };
   // Whether a holder that may only be restarting still counts.
@@ -39,9 +40,9 @@ struct Thing {
 //
 // If none of those could run a chore that it needs, a worker that can comes first.
 //
-// What only workers with notice have gets one new holder whatever the room. If a repair has room
-// only in a failure domain that has a copy, the other domains' workers are noted as out of room.
-// From the membership's next review those domains do not count, so the repair is then made.
+// What only workers with notice have gets one new holder, by default whatever the room. If a repair
+// has room only in a failure domain that has a copy, the other domains' workers are noted as out of
+// room. From the membership's next review those domains do not count, so the repair is then made.
 CopySet wanted_holders(const Thing& thing, std::span<const WorkerNumber> incumbents,
                        const Membership& membership);
 

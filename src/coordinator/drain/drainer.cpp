@@ -109,7 +109,17 @@ void Drainer::review() {
   membership_.set_needs_the_draining(job_that_needs(drains) != nullptr);
   for (const WorkerNumber worker : membership_.leaving())
     membership_.set_needed_for(worker, need_for(worker));
+  if (membership_.are_blobs_being_handed_over() &&
+      std::ranges::none_of(membership_.leaving(),
+                           std::bind_front(&Drainer::hands_over_blobs, this)))
+    membership_.note_blobs_handed_over();
   forget_one_of_the_dead();
+}
+
+bool Drainer::hands_over_blobs(WorkerNumber worker) const {
+  const auto relies = [&](const auto& entry) { return entry.second.count_relying_on(worker) > 0; };
+  return membership_[worker].has_notice &&
+         (blobs_.count_relying_on(worker) != 0U || std::ranges::any_of(library_.scenes(), relies));
 }
 
 // A farm that knows only two workers, or one domain, would settle for fewer copies. Any worker may

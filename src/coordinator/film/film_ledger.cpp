@@ -117,6 +117,8 @@ CopySet FilmLedger::choose_keepers(uint32_t place, bool wait_for_the_absent) con
               .is_for_the_store = is_to_be_stored(index),
               .spread = spread()};
   if (best >= max(recorded_[index], 1U)) thing.bytes = state_bytes_;
+  // A tile can be traced again, so it takes no room that has been promised to a blob's last copy.
+  if (membership_.are_blobs_being_handed_over()) thing.need_of_the_last = Need::kJob;
   // A keeper that is up must be able to take later states, whatever it has.
   thing.is_on = [this, index](WorkerNumber worker) {
     return membership_.is_up(worker) == membership_.can_write(worker) &&
@@ -200,7 +202,7 @@ uint64_t FilmLedger::count_missing_copies() const {
 bool FilmLedger::mend(bool wait_for_the_absent, uint64_t state_bytes, TileAllowance allowance) {
   allowance_ = std::move(allowance);
   state_bytes_ = state_bytes;
-  lacks_keepers_ = false;
+  lacks_keepers_ = yields_to_blobs_ = false;
   bool changed = false;
   for (uint32_t place = 0; place < tiles_.size(); ++place) {
     Tile& tile = tiles_[patches_.order()[place]];
@@ -218,6 +220,7 @@ bool FilmLedger::mend(bool wait_for_the_absent, uint64_t state_bytes, TileAllowa
     const CopySet before = std::exchange(tile.keepers, choose_keepers(place, wait_for_the_absent));
     take_allowance(tile);
     lacks_keepers_ |= tile.keepers.size() < wanted_copies();
+    yields_to_blobs_ |= tile.keepers.size() == 0 && membership_.are_blobs_being_handed_over();
     if (tile.keepers == before) continue;
     changed = true;
     promise_room(tile);

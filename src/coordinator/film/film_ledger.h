@@ -65,6 +65,10 @@ class FilmLedger {
   uint64_t count_missing_copies() const;
   // Whether the last `mend` left some tile short.
   bool lacks_keepers() const { return lacks_keepers_; }
+  // Whether it left some with no keeper for the sake of blobs, which have since been handed over.
+  bool has_its_turn() const {
+    return yields_to_blobs_ && !membership_.are_blobs_being_handed_over();
+  }
   // For a job that has ended. Where a tile has its copies, their holders become its keepers,
   // which calls off any repair. The next `publish` has any further copies deleted.
   // `stand_ins` is empty, or has for each tile the last worker that a repair was to copy it to.
@@ -205,6 +209,7 @@ class FilmLedger {
   TileAllowance allowance_;                        // During `mend`.
   DiskLedger::Promise room_{membership_.disks()};  // For the states that keepers have yet to fetch.
   bool lacks_keepers_ = false;
+  bool yields_to_blobs_ = false;
   std::vector<uint32_t> recorded_;
   std::optional<std::vector<std::pair<uint32_t, uint32_t>>> arrears_;  // Tiles, and their counts.
   double progress_ = 0;

@@ -280,7 +280,7 @@ bool Job::review_keepers() {
   const bool are_only_slow = tracing_ && shunned.empty();
   if (are_only_slow) shunned = left_out_;
   changed |= film_->shun(std::move(shunned), are_only_slow);
-  if (changed) next_mending_ = now;
+  if (changed || film_->has_its_turn()) next_mending_ = now;
   if (now >= next_mending_ && (tracing_ || film_->is_started())) {
     const uint64_t state_bytes = tracing_ ? 0 : record_.film_bytes() / max(record_.tiles(), 1U);
     changed |=

@@ -204,7 +204,21 @@ void StallWatch::make_way_in_an_outage() {
       now - came_home_at_ < doubled(kTimeInAnOutage, outage_.rests))
     return;
   outage_.rests_until = now + doubled(kRestInAnOutage, outage_.rests++);
+  outage_.absent.clear();
+  for (const auto& [name, worker] : membership_.known()) {
+    if (!membership_.is_up(worker)) outage_.absent.push_back(worker);
+  }
   why_it_rests_ = "it may be waiting for texture pages from the store, and " + describe_troubles();
+}
+
+void StallWatch::review_outage(bool does_store_fail) {
+  if (!does_store_fail) outage_ = {};
+  if (runtime_.now() >= outage_.rests_until ||
+      std::ranges::none_of(outage_.absent, std::bind_front(&Membership::is_up, &membership_)))
+    return;
+  // It does not count, or each return would let the job stay in the way for twice as long.
+  --outage_.rests;
+  outage_.rests_until = {};
 }
 
 void StallWatch::review_rest(std::span<const uint32_t> wanting) {

@@ -49,7 +49,8 @@ class StallWatch {
   // Call it while the store fails, given that there are other jobs. Pieces that lack its texture
   // pages start again and again, and keep the room of other jobs' pieces. So their job rests.
   void make_way_in_an_outage();
-  void end_outage() { outage_ = {}; }
+  // Ends that rest once the store works, or a worker is back that may have the pages.
+  void review_outage(bool does_store_fail);
   bool is_resting() const { return runtime_.now() < std::max(rests_until_, outage_.rests_until); }
 
  private:
@@ -65,6 +66,7 @@ class StallWatch {
   struct Outage {
     uint32_t rests = 0;
     Instant rests_until;
+    std::vector<WorkerNumber> absent;  // When the last rest began.
   };
 
   bool starves(const StallWatch& other) const;

@@ -47,6 +47,8 @@ class Membership {
   void set_needed_memory(uint64_t bytes) { needed_memory_ = bytes; }
   // Whether some job fits only workers that are draining or crawl, which then go on working.
   void set_needs_the_draining(bool needs) { needs_the_draining_ = needs; }
+  // Call it once no region or other blob is only on workers that have notice.
+  void note_blobs_handed_over() { blobs_handed_over_at_ = revision_; }
   // Names the workers that get nowhere with some job, and says why.
   void set_hindered(const std::map<WorkerNumber, std::string>& workers);
 
@@ -105,6 +107,10 @@ class Membership {
   }
   // Whether some worker that is leaving has notice. Its handover waits for no other's report.
   bool has_notices() const { return has_notices_; }
+  // Whether those may still have the last copy of some region or other blob.
+  bool are_blobs_being_handed_over() const {
+    return has_notices_ && blobs_handed_over_at_ != revision_;
+  }
   // Changes whenever a copy may have stopped counting: when `revision` changes, and when a worker
   // is no longer worth awaiting, or briefly down.
   uint64_t copies_revision() const { return copies_revision_; }
@@ -256,6 +262,7 @@ class Membership {
   uint64_t last_loss_ = 0;      // The `copies_revision` at which a worker was last given up.
   bool has_survivors_ = false;  // Then only the leader is new, and the farm is not starting.
   bool has_notices_ = false;
+  uint64_t blobs_handed_over_at_ = 0;  // A `revision`.
   Instant last_review_;
 };
 

@@ -134,9 +134,15 @@ void RegionCopies::check_returns() {
   });
 }
 
+bool RegionCopies::is_being_handed_over(uint32_t region) const {
+  const WorkerNumber server = servers_[region];
+  return !terms_.is_stored && membership_.standing(server) == Standing::kLeaving &&
+         membership_[server].has_notice;
+}
+
 // A worker that has come back keeps its place only if the copy would be given room as a new one.
 void RegionCopies::drop_the_overdrawn(uint32_t region) {
-  if (servers_[region] == kNoWorker) return;
+  if (servers_[region] == kNoWorker || is_being_handed_over(region)) return;
   const Need need = is_short_[region] ? Need::kRepair : Need::kNew;
   const auto is_overdrawn = [&](WorkerNumber worker) {
     return holdings_[worker].stage != Return::kOver && membership_.can_write(worker) &&
@@ -348,8 +354,11 @@ void RegionCopies::place(uint32_t region, const Holders& holders) {
     std::vector<uint32_t>& planned = holding(worker).planned;
     if (std::ranges::binary_search(planned, region)) continue;
     planned.insert(std::ranges::lower_bound(planned, region), region);
-    // No room is promised until it reports, so that is when its room is checked.
-    if (!holding(worker).is_known) holding(worker).stage = Return::kUnchecked;
+    // Its room is checked when it reports. Until then, only that of a last copy is promised.
+    if (!holding(worker).is_known) {
+      holding(worker).stage = Return::kUnchecked;
+      if (is_being_handed_over(region)) room_.add(worker, static_cast<int64_t>(sizes_[region]));
+    }
     common_.set_holder(worker, true);
     room_.add(worker, bytes_lacking(worker, region));
     holding(worker).revision = revision_;

@@ -116,6 +116,7 @@ class RegionCopies {
   void survey(uint32_t region, Holders& sound);
   bool mend(uint32_t region, bool wait_for_the_absent);
   void check_returns();
+  bool is_being_handed_over(uint32_t region) const;
   void drop_the_overdrawn(uint32_t region);
   void place(uint32_t region, const Holders& holders);
 

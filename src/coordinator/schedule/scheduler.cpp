@@ -57,7 +57,7 @@ void Scheduler::clear_the_way(const std::map<uint32_t, Job*>& jobs) const {
   }
   for (const auto& [number, job] : jobs) {
     job->stalls().review_rest(wanting_);
-    if (!context_.store.is_failing) job->stalls().end_outage();
+    job->stalls().review_outage(context_.store.is_failing);
   }
   if (line.size() < 2) return;
   const bool some_wait = !std::ranges::all_of(line, &Job::is_tracing);

@@ -221,6 +221,20 @@ TEST_F(StallWatchInAnOutage, AJobThatLacksPagesSoonMakesWayUntilTheStoreIsBack) 
   EXPECT_TRUE(job_.is_tracing());
 }
 
+TEST_F(StallWatchInAnOutage, AJobTriesAgainWhenAWorkerReturnsAndSoonMakesWayIfThatIsNoHelp) {
+  leader_.add_job("bob");
+  const pb::Heartbeat heartbeat = leader_.workers.heartbeat(2);
+  for (int absence = 0; absence < 3; ++absence) {
+    leader_.workers.silence(2);
+    lose_rays_for(8, 0);
+    leader_.run_for(20s);
+    ASSERT_FALSE(job_.is_tracing());
+    leader_.workers.heartbeat(2) = heartbeat;
+    leader_.run_for(2s);
+    ASSERT_TRUE(job_.is_tracing());
+  }
+}
+
 TEST_F(StallWatchInAnOutage, AJobThatIsLoadingOrFinishesPiecesGoesOn) {
   leader_.add_job("bob");
   report_trouble(0, "it is not loaded");

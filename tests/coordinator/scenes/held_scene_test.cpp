@@ -90,6 +90,20 @@ TEST_F(HeldSceneTest, ACopyOnAWorkerThatIsLeavingDoesNotCount) {
   EXPECT_EQ(leader_.scene().info().regions_short_of_copies(), 2);
 }
 
+TEST_F(HeldSceneTest, AnHeirThatHasYetToReportIsPromisedALastCopyAndFetchesItIntoItsReserve) {
+  leader_.scene().forget_worker(2);
+  leader_.workers.heartbeat(2).set_free_bytes(kDiskReserveOfJobs - kMegabyte);
+  for (const WorkerNumber worker : {0, 1}) leader_.workers.heartbeat(worker).set_has_notice(true);
+  leader_.run_for(1s);
+  EXPECT_GT(leader_.context.disks[2].promised, 0);
+  leader_.report_regions(2, {});
+  leader_.run_for(1s);
+  pb::Plan plan;
+  leader_.scene().add_to_plan(2, 0, plan);
+  EXPECT_TRUE(plan.scenes(0).repair());
+  EXPECT_EQ(plan.scenes(0).urgent_size(), 3);
+}
+
 TEST_F(HeldSceneTest, CopiesOnFullDisksStillCount) {
   for (const WorkerNumber full : {1, 2}) leader_.workers.heartbeat(full).set_cannot_write(true);
   leader_.run_for(1min);
