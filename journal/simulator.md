@@ -94,6 +94,35 @@ Seeds 200 to 211 passed with 1,000 workers of 8 MB at ecb4c3c, in 25 CPU-seconds
 frames are as small as ever, so they test the control plane at that size, and not the rays. At a1f4965, 150
 seeds passed under the address, leak and undefined-behaviour sanitizers.
 
+## Two sweeps of the widened simulator
+
+Each row is `ferry_simulator --seed FIRST --seeds N --jobs 8 OPTIONS`, with seeds that had not been used before. The first sweep took row K's seeds from 450,000,001 + 100,000 K on, and the second from 453,000,001 + 100,000 K.
+
+| K | Options | N | Failed at 02117e51 | Failed at f0544fb8 |
+|---|---|---|---|---|
+| 1 | None | 200 | 0 | 0 |
+| 2 | `--store` | 200 | 0 | 0 |
+| 3 | `--hoarder` | 40 | 0 | 0 |
+| 4 | `--store --hoarder` | 40 | 0 | 0 |
+| 5 | `--flood` | 60 | 0 | 0 |
+| 6 | `--flood --faults kill-leader,kill-worker` | 40 | 0 | 0 |
+| 7 | `--cramped`, which has small, unequal and shared disks | 60 | 0 | 0 |
+| 8 | `--store --cramped` | 60 | 0 | 0 |
+| 9 | `--store --faults lose-all,mass-loss,reclaim,churn,kill-leader` | 60 | 0 | 0 |
+| 10 | `--restores` | 100 | 1 | 1 |
+| 11 | `--janitor --wrangler` | 40 | 0 | 0 |
+| 12 | `--store --janitor --wrangler --bakes` | 40 | 0 | 0 |
+| 13 | `--tight` | 20 | 0 | 0 |
+| 14 | `--rivals` | 20 | 0 | 0 |
+| 15 | `--relights --copies 3` | 20 | 0 | 0 |
+| | In all | 1,000 | 1 | 1 |
+
+At 02117e51, 200 more seeds of `--restores` from 452000001 passed, and so did `--store --seed 34` and seeds 1 to 6 of `--store --hoarder`.
+
+- **451000050** was a bug in the leader: [a farm that had been replaced finished a backup](bugs/replaced-farm-finishes-a-backup.md).
+- **454000034** says that a sound farm makes no backup. The simulated operator draws a patience of 8 s to 2 min, and gave up after about 9 s. The backup had waited 5 s for an abandoned one to be given up, and 4 s for a slow store to delete
+  that. With more patience it is made 4 s later, and the seed passes. No promise gives a backup so little time, so the fault seems to be the check's. The check is unchanged, and the seed still fails.
+
 ## An audit of the tests that were changed
 
 Some tests were changed after they failed. Someone who wrote neither them nor the roles judged each.
