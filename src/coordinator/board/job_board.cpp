@@ -48,7 +48,9 @@ void JobBoard::read_records(uint32_t number, const std::string& text,
     job_blobs(record);  // Throws BadInput if an id is malformed.
     if (const auto found = entries.find(Job::counts_key(number)); found != entries.end()) {
       if (!counts.ParseFromString(found->second)) throw BadInput("its counts are malformed");
-      decode_counts(counts, max(record.tiles(), 1U), 0);
+      const uint32_t most = std::ranges::max(decode_counts(counts, max(record.tiles(), 1U), 0));
+      if (record.samples() != 0 && most > record.samples())
+        throw BadInput("its counts pass its samples");
     }
     if (!library_.scenes().contains(record.scene()))
       throw BadInput("its scene has no record that can be read");

@@ -118,6 +118,17 @@ TEST_F(OldRecords, CountsThatAreTooFewForTheShotCostOnlyTheirJob) {
   EXPECT_THAT(info(1).reason(), HasSubstr("its counts"));
 }
 
+TEST_F(OldRecords, CountsThatPassTheOrderAreMalformed) {
+  const pb::JobRecord record = finished_job(1);
+  pb::CountsRecord counts;
+  for (const uint32_t value : {1U, record.samples() + 1}) counts.add_values(value);
+  counts.set_indices("\x55");
+  store(record);
+  entries_[Job::counts_key(1)] = counts.SerializeAsString();
+  JobBoard& board = elect();
+  EXPECT_THAT([&] { board.find(1); }, ThrowsMessage<Failure>(HasSubstr("its counts")));
+}
+
 TEST_F(OldRecords, AJobThatIsSetAsideExpiresWithTheStrays) {
   leader_.workers.options().keep_unused = 5s;
   entries_[Job::record_key(2)] = "\xff";
