@@ -117,7 +117,7 @@ Each row is `ferry_simulator --seed FIRST --seeds N --jobs 8 OPTIONS`, with seed
 | 15 | `--relights --copies 3` | 20 | 0 | 0 |
 | | In all | 1,000 | 1 | 1 |
 
-At 02117e51, 200 more seeds of `--restores` from 452000001 passed. At both commits, so did `--store --seed 34` and seeds 1 to 6 of `--store --hoarder`.
+At 02117e51, 200 more seeds of `--restores` from 452000001 passed, and at f0544fb8, 300 from 455000001. At both commits, so did `--store --seed 34` and seeds 1 to 6 of `--store --hoarder`.
 
 - **451000050** was a bug in the leader: [a farm that had been replaced finished a backup](bugs/replaced-farm-finishes-a-backup.md).
 - **454000034** says that a sound farm makes no backup. The simulated operator draws a patience of 8 s to 2 min, and gave up after about 9 s. The backup had waited 5 s for an abandoned one to be given up, and 4 s for a slow store to delete
