@@ -6,23 +6,21 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [With the layer of motion, a thing of no size shows as a speck](motion-layer-shows-what-has-no-size.md)
-- [A name such as `/forest[7]` is refused at frames whose primvars do not set it apart](later-groups-of-instances-stop-a-sequence.md)
-- [A first camera that is in an instance is passed over](instanced-camera-is-passed-over.md)
-- [A ribbon of glass that glows is not white in a furnace](glowing-glass-ribbons-are-not-thin.md)
-- [A change that comes before the workers are heard keeps a leader's wrong clock](early-change-keeps-a-wrong-clock.md)
-- [Some glows still turn the default lights on or off wrongly](default-lights-misjudge-some-glows.md)
-- [A light that is stretched at some frames cannot be moved by a shot](stretched-light-changes-its-type.md)
+- [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
+- [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
-- [The layer `motion` changes the beauty's last bits, if the source has no shutter](motion-layer-changes-last-bits.md): `break-pictures/motion_layer_changes_the_beauty`
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
-- [Going back to d44ac740 fails an accepted job whose shot has a newer key](going-back-fails-a-job-with-new-keys.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 
 ## Fixed: lost data
 
+- [In a handover to a small disk, tiles took the room of regions](tiles-take-the-room-of-regions.md)
+- [`--supersede` cancelled the frame of another `--time`](supersede-cancels-another-time.md)
+- [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)
+- [Save in `ferry live` replaced what another program had just saved](live-save-overwrites-a-save.md)
+- [A change that comes before the workers are heard keeps a leader's wrong clock](early-change-keeps-a-wrong-clock.md)
 - [What a worker put in a former copy of the store counted as stored](worker-puts-in-a-former-copy.md)
 - [`token issue -o farm.json` replaced a local farm's record](token-issue-replaces-a-local-farms-record.md)
 - [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
@@ -127,6 +125,24 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [A tumbling mesh light in a group lit its own surface](tumbling-light-lights-itself.md)
+- [A still with no time did not blur its shot's keys](still-does-not-blur-its-keys.md)
+- [A sequence took up a new layer that hid one on the search path](sequence-takes-up-a-new-layer.md)
+- [A point instancer that is a proxy dropped the parts that are for rendering](proxy-instancer-drops-its-render-parts.md)
+- [A pbrt scene's includes could be of two versions](pbrt-includes-mix-versions.md)
+- [pbrt's `encoding` of a gamma was applied to an image of floats](pbrt-gamma-bends-floats.md)
+- [An OpenCue job did not pin an image that followed a comment](opencue-misses-a-commented-image.md)
+- [With the layer of motion, a thing of no size shows as a speck](motion-layer-shows-what-has-no-size.md)
+- [The layer `motion` changes the beauty's last bits, if the source has no shutter](motion-layer-changes-last-bits.md): `break-pictures/motion_layer_changes_the_beauty`
+- [The final of `ferry live` was of the scene that a name had meant before](live-final-is-of-an-older-scene.md)
+- [A first camera that is in an instance is passed over](instanced-camera-is-passed-over.md)
+- [glTF's glass absorbed as if its node had no scale](gltf-glass-ignores-its-scale.md)
+- [glTF's attenuation tinted the opaque and the metal parts of a material](gltf-attenuation-tints-opaque-parts.md)
+- [A ribbon of glass that glows is not white in a furnace](glowing-glass-ribbons-are-not-thin.md)
+- [Some glows still turn the default lights on or off wrongly](default-lights-misjudge-some-glows.md)
+- [Blender's lights changed their units once their keys played](blender-keyed-lights-change-units.md)
+- [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
+- [A PNG or JPEG sky from Blender 5.2 was too bright and pale](blender-5-sky-is-too-bright.md)
 - [A lamp that was never drawn left an animation black](undrawn-lamp-turns-default-lights-off.md)
 - [The page went on saying that the store was away after it was back](page-keeps-an-old-holdup.md)
 - [`restore --patience` exited 0 on a mirror that lacked the data](impatient-restore-skips-its-comparison.md)
@@ -451,6 +467,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: crashes
 
+- [A pattern that crashes USD was blamed on a damaged layer](pattern-crashes-usd.md)
 - [A peer's split samples could stop a keeper](split-samples-pass-the-range.md)
 - [A job's damaged counts could stop each leader in turn](short-counts-stop-every-leader.md)
 - [Sound OpenVDB files were refused, or ran the client out of memory](openvdb-log-lands-in-the-pipe.md): `specs/vdb-from-openvdb-13`, `specs/vdb-two-grids-of-one-name`, `specs/vdb-shared-tree-called-damaged`
@@ -483,6 +500,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: hangs
 
+- [Frames went on resting in an outage, though the workers with their pages were back](rest-outlasts-the-pages-return.md)
+- [Python waited for ever for a job's printed number, and refused farms that `ferry` takes](python-refuses-what-ferry-takes.md)
+- [A job whose damaged counts passed its order was traced for ever](damaged-counts-pass-the-order.md)
 - [A move of the store stayed made after its coordinator had been corrected](undone-move-stays-made.md)
 - [A collection's predicate over nested instances can take hours to read](predicate-reads-for-hours.md): `known/predicate_reads_for_hours`
 - [Five nested instancers of minute copies take minutes to trace](minute-nests-never-end.md): `known/minute_nests_never_end`
@@ -596,6 +616,19 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [A glTF animation that was left out was refused as `motion`](unplayed-gltf-animation-is-refused.md)
+- [A light that is stretched at some frames cannot be moved by a shot](stretched-light-changes-its-type.md)
+- [A farm that had been replaced finished a backup that it had refused](replaced-farm-finishes-a-backup.md)
+- [A command waits 28 s longer than its `--patience`](patience-takes-28-s-more.md)
+- [A reference to a MaterialX file by a variable expression was an error](materialx-by-an-expression.md)
+- [`ferry live` could not save a shot whose folder had been deleted](live-cannot-save-into-a-deleted-folder.md)
+- [`ferry render` passes its `--memory` for lights, a sky or the denoiser, and refuses some frames that fit](lights-and-denoiser-pass-memory.md)
+- [A name such as `/forest[7]` is refused at frames whose primvars do not set it apart](later-groups-of-instances-stop-a-sequence.md)
+- [Some harmless attributes of other renderers were refused](labels-for-renderers-are-refused.md)
+- [An OpenVDB file with no grids stopped a sequence](grid-file-with-no-grids.md)
+- [Going back to d44ac740 fails an accepted job whose shot has a newer key](going-back-fails-a-job-with-new-keys.md)
+- [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
+- [Paths with backslashes were called missing](backslashes-are-called-missing.md)
 - [Four tests of `ferry live` could fail on a busy machine](tests-double-click-depends-on-timing.md)
 - [A slow store let a replaced farm take an order](slow-store-lets-a-replaced-farm-take-an-order.md)
 - [A push straight after `restore` exited 75](restore-returns-before-its-workers.md)

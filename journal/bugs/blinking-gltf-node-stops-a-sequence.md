@@ -14,4 +14,4 @@
 
 **Cost.** A node that blinks is baked apart from the still set. One that travels, and is hidden at rest, has no box in the roster.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A shot that named an object, a material and a light under a parent that is hidden at the first frame rendered both frames, with a group, an intensity or a position for the light.

@@ -14,4 +14,4 @@
 
 **Cost.** What is left of a forsaken upload stays as long as a stray does.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Moved a store with half of its objects cut short for 40 s, with no workers, through an election and a backup; nothing was deleted, and the image and the scene were exact afterwards.

@@ -14,4 +14,4 @@
 
 **Cost.** One more instance for each copy and each such scale.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Scales of 0, 1 and 2 in one asset, also under a scale of 0.5 from above, gave the same picture as a reference, an instance, a nest and a point instancer.

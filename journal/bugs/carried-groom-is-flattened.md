@@ -14,4 +14,4 @@
 
 **Cost.** A groom whose uneven scale is animated is baked for each frame. The stage's own instances still flatten curves, as the manual says: each stretch would need a copy of the prototype.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A groom of 2,100 points under mirrored, uneven scales and a turn covered the same whether or not its place was animated.

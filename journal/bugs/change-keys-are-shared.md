@@ -14,4 +14,4 @@
 
 **Cost.** One short hash for each push, removal and tidy.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: One key for two pushes and two removals made all four, and a late repeat of the first push made nothing.

@@ -14,4 +14,4 @@
 
 **Cost.** Repairs take room beside such a job, as they do beside any other.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Forced a concession for a large frame, then gave one worker notice and destroyed the large disk; the scene and a finished image lost nothing.

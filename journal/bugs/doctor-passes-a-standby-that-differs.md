@@ -14,4 +14,4 @@
 
 **Cost.** The doctor exits 1 between the restarts of a move of the store.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: The doctor exited 1 for a standby with another --store and 0 once that was corrected, but passed one with the same location on another mount (doctor-passes-a-standby-on-a-former-copy).

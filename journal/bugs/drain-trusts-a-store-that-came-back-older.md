@@ -14,4 +14,4 @@
 
 **Cost.** One listing for each outage, and one read every 10 s.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: It held for a replica with an older probe, but one with the latest probe lost a scene to two drains (drain-trusts-a-lagging-replica).

@@ -15,4 +15,4 @@ A first fix rested such jobs only while another lacked a place. A tiny frame the
 
 **Cost.** During an outage, a sound job that loses rays and finishes no piece for 5 s may rest needlessly.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Reran its script and froze workers under five sound frames in an outage, which held; frames went on resting for 160 s after the workers with their pages were back (rest-outlasts-the-pages-return).

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A double-sided mesh light with an opacity of 0.4 and a tinting glow gave the same light in a group and out of it, and as a mirrored instance, a nest and a point instancer.

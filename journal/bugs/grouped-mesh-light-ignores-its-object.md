@@ -14,4 +14,4 @@
 
 **Cost.** 16 bytes for each area light. Such a light is no longer a part of the object `lights`. A scene that was baked earlier has to be baked again to gain this.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: `visible`, `visible_to_camera` and `holdout` on an instanced mesh light did the same with and without a group.

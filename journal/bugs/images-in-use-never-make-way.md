@@ -15,4 +15,4 @@ A first fix evicted a job without closing it, which left room promised to its ke
 
 **Cost.** While work waits for room, a frame that has just ended may be fetched from the store.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Fetched, previewed and refined 24 frames on small disks while they were evicted, through two outages, an election and a deleted image; none was refused for long, and all were exact.

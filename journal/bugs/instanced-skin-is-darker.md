@@ -14,4 +14,4 @@
 
 **Cost.** A hash where a walk meets a surface of an instance. Each named mesh has its own record of its materials, and its triangles have new ids. Two meshes of one prototype that share a material are still one body if only a shot gives them subsurface.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A sphere of skin around a black one looked the same as a reference, an instance, a nest and a point instancer.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a job keeps its place in the queue until it runs or is cancelled.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Replaced large workers with small ones under a job with a large sky, and killed the leader; a small frame took 1 s, and the job ended exactly once large workers came.

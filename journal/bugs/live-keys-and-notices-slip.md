@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: In Chromium, Ctrl+S in the Group field saved what was typed, and letters in the Add list added nothing, but after a bad group name the page says only that it has saved.

@@ -12,4 +12,4 @@
 
 **Test.** `system.live_controls.Saving.test_a_file_that_was_broken_and_then_deleted_is_written_again`.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A broken and deleted file was written again and one that was typed anew was spared, but Save failed if the folder had gone too (live-cannot-save-into-a-deleted-folder).

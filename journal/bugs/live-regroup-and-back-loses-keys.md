@@ -14,4 +14,4 @@
 
 **Cost.** Each change to an emitter copies the shot once more. That was not timed.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: In 430 random sessions, some at other times and some with keys, every refilled group had the file's gain again at the shown frame, and each saved file rendered at three frames.

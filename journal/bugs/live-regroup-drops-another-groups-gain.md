@@ -14,4 +14,4 @@
 
 **Cost.** A change that empties a group with a setting reads the shot a few more times. That was not timed.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: In 430 random sessions that were checked against a model, with patterns, repeated items, keys and saves from an editor, no group that kept a light lost its gain.

@@ -14,4 +14,4 @@
 
 **Cost.** A broken source is read again now and then.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A pbrt file whose include came later, and one that was broken and mended, were read again, but Save hides the source's error until the next try.

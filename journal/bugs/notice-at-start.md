@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Sent SIGTERM to four workers 20 to 200 ms after their programs had begun, and nothing was lost; one signalled in its first milliseconds, while it is loaded or reads its options, still ends at once.

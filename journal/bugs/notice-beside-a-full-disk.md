@@ -14,4 +14,4 @@
 
 **Cost.** If the disks that stay remain full, workers with last copies take their whole notice.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Reran its script, and killed the leader while the only heir was full for 12 s; the leavers waited and nothing was lost, but an heir too small for everything took tiles before regions (tiles-take-the-room-of-regions).

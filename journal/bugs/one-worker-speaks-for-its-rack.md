@@ -14,4 +14,4 @@
 
 **Cost.** None. A majority of wrong clocks still outvotes a right leader, and [only those that have been heard](early-change-keeps-a-wrong-clock.md) count.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Put etcd back with half of each rack, one whole rack of two, and half of three racks ahead by an hour or a day; the later push won each time.

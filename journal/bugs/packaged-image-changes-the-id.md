@@ -14,4 +14,4 @@
 
 **Cost.** Such a package bakes to another id.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: With the image in a subfolder, a folder, packages with spaces, accents and brackets in their paths, and a package in a package all had one id.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Eight clicks on three jobs before any answer all counted, but for one that the command line had overtaken, which the page reported.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: With no workers, the store's folder was moved away during a change of layer and a zoom, and the reason went when it came back.

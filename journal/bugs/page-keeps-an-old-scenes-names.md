@@ -14,4 +14,4 @@
 
 **Cost.** One request for each flip between two scenes' Cryptomattes.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Through four tries of four scenes, with flips, a change of layer and a removal of the scene, each name was that of the try that was shown.

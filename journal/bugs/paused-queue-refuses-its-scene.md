@@ -14,4 +14,4 @@
 
 **Cost.** Another bake may take some of that room meanwhile.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Lost three of four disks under a full queue of two scenes, killed the leader, then generated one scene and pushed the other; both were taken and the jobs went on.

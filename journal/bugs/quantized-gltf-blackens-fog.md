@@ -14,4 +14,4 @@
 
 **Cost.** An animated node's instances are read once more.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Three of Blender's animations (skinned, morphed, instanced) had the same fog after gltfpack had quantized them.

@@ -14,4 +14,4 @@
 
 **Cost.** A small write to etcd every 10 s in a young term, and every 10 minutes in an old one. Up to 4 MB of etcd for strays.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: With keep-images 40 and keep-unused 60, and a backup or a killed leader every 8 s, images and an older scene went, and none early.

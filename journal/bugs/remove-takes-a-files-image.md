@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A second removal of the name, or one of a name that two files' submits had given, still took the other file's image (remove-again-takes-a-files-image).

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Farm up started after each of four secrets was deleted and after a fresh ferry secrets, but not without ca.pem (farm-up-waits-in-vain).

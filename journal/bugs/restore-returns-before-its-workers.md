@@ -14,4 +14,4 @@
 
 **Cost.** A restore takes 3 s longer.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A push straight after a restore succeeded on two farms.

@@ -14,4 +14,4 @@
 
 **Cost.** A record and an empty object for each revoked token.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A token that was revoked after the backup stayed so after a restore with the old tokens file, and after etcd's last resort from a lagging member.

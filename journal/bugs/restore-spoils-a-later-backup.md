@@ -14,4 +14,4 @@
 
 **Cost.** None: such a farm takes no order until then either.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: After a restore of an earlier backup and remove --unused, a later backup restored whole; no deletion was delayed.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Wrote six kinds of damaged counts into etcd; no coordinator stopped, but counts above the order were shown and traced for ever (damaged-counts-pass-the-order).

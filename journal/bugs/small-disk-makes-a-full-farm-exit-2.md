@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Reran its script, and pushed and generated on a full farm whose small disk had eight sizes from 10 to 72 MB; every refusal exited 75.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Lone fields named `vel_y` and `vz` rendered as the density, and a lone `v` is refused by name; the scale of zero was not tried.

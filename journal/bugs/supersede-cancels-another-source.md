@@ -14,4 +14,4 @@
 
 **Cost.** Ten bytes in such a job's record.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Repeats with a request key cancelled nothing more, but another --time of a still file with a keyed shot was cancelled (supersede-cancels-another-time).

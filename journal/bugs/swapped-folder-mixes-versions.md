@@ -14,4 +14,4 @@
 
 **Cost.** One `stat` for each folder.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Constant writes in a stage's folders caused no refusal, and swapped PLY files, images and glTF buffers were refused, but pbrt's includes were mixed (pbrt-includes-mix-versions).

@@ -14,4 +14,4 @@
 
 **Cost.** Four bytes for each triangle of a shot's lights. What lies within the slack of a moving light does not shade it.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: It no longer goes dark, but a double-sided one lit its own surface and was up to 38% too bright, which is now fixed (tumbling-light-lights-itself).

@@ -14,4 +14,4 @@
 
 **Cost.** A second frame of over a quarter of a limit waits until the first has had its time.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Raced six submits, which gave one artist 48%; a refinement then took her to 96%, as operations.md allows though promises.md says half at most, and another's small frame was still taken.

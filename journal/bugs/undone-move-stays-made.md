@@ -14,4 +14,4 @@
 
 **Cost.** One small record for each coordinator.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A move with a push at the wrong place was undone and lost nothing, but an abandoned move let an overlooked coordinator take the farm back later (abandoned-move-lets-a-standby-move-back).

@@ -14,4 +14,4 @@
 
 **Cost.** Each animated mesh's points are read at that time too. A volume still goes by its `extent`, and the parts of an instance are posed without regard to when the instance shows.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A guide, a camera, an inactive mesh, masked instances and empty points 500 units up changed nothing; an empty volume with an `extent` still blackens the frame, as its Cost says.

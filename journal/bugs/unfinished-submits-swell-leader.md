@@ -14,4 +14,4 @@
 
 **Cost.** None that can be measured.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: 755 submits by three artists, each of 500 images that never came, took the leader from 84 to 104 MB, where it stayed, and a real submit then worked.

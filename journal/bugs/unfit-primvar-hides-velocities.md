@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A primvar of the wrong count, one of floats and a blocked one each left the blur of the velocities as it was.

@@ -14,4 +14,4 @@
 
 **Cost.** USD computes such an instancer twice.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Unsampled zero velocities, angular velocities and accelerations left an instancer's sampled scales and orientations as they were.

@@ -14,4 +14,4 @@
 
 **Cost.** A worker's first put in a term counts one listing later. Workers share the listing of an image, or of a store with few blobs, for which their first packs wait until the image is whole, or for 5 s, and their first blobs until no other is being put, or for 30 s. A first version read a byte for each worker, which took `SmallStore.APushGoesAtItsPace` from 54 s to 57, past its limit. A leader that cannot list the store counts no put of a worker that it has yet to believe.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: With one of three and three of four workers on a former mount, through pushes, jobs, an election and a backup, nothing acknowledged was lost; a standby on a former mount went unseen (doctor-passes-a-standby-on-a-former-copy).
