@@ -38,6 +38,7 @@ class Drainer {
   const Job* job_that_needs(const std::function<bool(WorkerNumber)>& goes) const;
   void review_looks();
   std::string need_for(WorkerNumber worker);
+  bool hands_over_blobs(WorkerNumber worker) const;
   void forget_one_of_the_dead();
 
   LeaderContext& context_;

@@ -23,6 +23,13 @@ Value weighted_sum(std::initializer_list<std::pair<const Value&, double>> terms)
   return sum;
 }
 
+double greatest_of(const Value& value) { return std::ranges::max(value); }
+
+// The most that a scale makes of a unit of area.
+double area_under(const Value& scale) {
+  return max_component(abs(Vec3d{scale[0] * scale[1], scale[1] * scale[2], scale[2] * scale[0]}));
+}
+
 // By the shorter way round. The result need not be of unit length.
 Value spherical_mix(const Value& a, const Value& b, double t) {
   const double cosine = std::inner_product(a.begin(), a.end(), b.begin(), 0.0);
@@ -76,11 +83,14 @@ class Sampler {
     return false;
   }
 
-  double peak() const {
-    double most = 0;
-    for (uint32_t key = 0; key < times_.count(); ++key)
-      most = max(most, std::ranges::max(value_of(key)));
-    return most;
+  Animation::Peak peak(double (*measure)(const Value&), double frames_per_second) const {
+    Animation::Peak peak{0, time_of(0) * frames_per_second, HUGE_VAL};
+    for (uint32_t key = 0; key < times_.count(); ++key) {
+      const double own = measure(value_of(key));
+      if (own > peak.value) peak = {own, time_of(key) * frames_per_second, peak.least};
+      peak.least = min(peak.least, own);
+    }
+    return peak;
   }
 
   // Before the first key and after the last, it holds still.
@@ -192,7 +202,18 @@ Animation::Animation(const Document& document, const ImportOptions& options, War
   // Keys' times are floats, so a frame that was meant to fall on one does so only if rounded too.
   const double seconds = to_float(*options.frame / options.frames_per_second);
   const double exposure = options.shutter.value_or(0) / options.frames_per_second;
+  const auto is_taken = [&](const Json& channel) {
+    Warnings unheard;
+    const std::optional<Target> target = target_of(document, channel["target"], unheard);
+    return target && values_.contains(target->pointer);
+  };
   for (const Json& animation : animations) {
+    if (!values_.empty() && std::ranges::any_of(animation["channels"].elements(), is_taken)) {
+      warnings.warn(
+          animation.place(),
+          "an animation that moves what an earlier one does is left out; --animation chooses one");
+      continue;
+    }
     Values own;
     for (const Json& channel : animation["channels"].elements()) {
       const std::optional<Target> target = target_of(document, channel["target"], warnings);
@@ -202,8 +223,11 @@ Animation::Animation(const Document& document, const ImportOptions& options, War
       const Value& value = own[target->pointer] = sampler.at(seconds);
       if (target->pointer.starts_with("/cameras/") && value != sampler.at(seconds + exposure))
         lens_changes_.emplace(target->pointer, channel.place());
-      if (target->pointer.starts_with("/materials/"))
-        peaks_.emplace(target->pointer, sampler.peak());
+      const bool is_scale = target->property == "scale";
+      if (target->pointer.starts_with("/materials/") || is_scale || target->property == kVisible) {
+        peaks_.emplace(target->pointer, sampler.peak(is_scale ? area_under : greatest_of,
+                                                     options.frames_per_second));
+      }
       if (target->property == kVisible && sampler.is_ever_true())
         ever_true_.insert(target->pointer);
       if (target->pointer.starts_with("/nodes/") && !target->pointer.ends_with(kVisible) &&
@@ -211,13 +235,6 @@ Animation::Animation(const Document& document, const ImportOptions& options, War
         warnings.unsupported(Unsupported::kMotion, channel.place(),
                              "a step that is taken while the shutter is open leaves a streak");
       }
-    }
-    if (std::ranges::any_of(own,
-                            [&](const auto& value) { return values_.contains(value.first); })) {
-      warnings.warn(
-          animation.place(),
-          "an animation that moves what an earlier one does is left out; --animation chooses one");
-      continue;
     }
     values_.merge(own);
   }
@@ -238,9 +255,14 @@ bool Animation::ever_shows(size_t node) const {
   return ever_true_.contains(pointer_to(node, kVisible));
 }
 
-std::optional<double> Animation::peak(const std::string& pointer) const {
+std::optional<Animation::Peak> Animation::peak(const std::string& pointer) const {
   const auto found = peaks_.find(pointer);
   return found == peaks_.end() ? std::nullopt : std::optional(found->second);
+}
+
+bool Animation::shrinks(size_t node) const {
+  const std::optional<Peak> area = peak(pointer_to(node, "scale"));
+  return area && area->value > 2 * area->least;
 }
 
 bool Animation::changes_material(size_t material) const {
