@@ -14,6 +14,6 @@ Its record has format 1 again once it has ended, so d44ac740 gives its image. Ot
 **Test.** `coordinator.OldRecords.TheLastReleaseCannotReadAJobWithKeysThatItLacksUntilThatEnds`. With the program of d44ac740 and a light with `dark`, a running job failed before the fix.
 With it, the job paused at 36%, went on after the next upgrade, and was exact. A plain job started again and ended, and a finished image with that key was fetched.
 
-**Cost.** One search of the shot's text for each of twelve keys, off the leader's loop. A shot with a mesh light and any `center` pauses too, though d44ac740 might have read it. New keys must be added to the list by hand.
+**Cost.** One search of the shot's text for each of eleven keys, off the leader's loop. A shot with a mesh light that a program wrote out by itself pauses too, though d44ac740 might have read it. New keys must be added to the list by hand.
 
 **Attempts to break it.** None yet by anyone but its author.

@@ -31,13 +31,14 @@ bool has_key(std::string_view json, std::string_view key) {
   return false;
 }
 
-// Than those of d44ac740, in which other shapes than a mesh have a `center` too.
+// Than those of d44ac740. A mesh may now be posed by keys that other things have always had, but
+// not in a text that Ferry wrote.
 bool has_later_keys(std::string_view json, const Shot& shot) {
   constexpr std::array kKeys = {"source_choices", "lacks_motion", "idle_lights",   "id",
                                 "dark",           "object",       "opacity",       "slack",
                                 "deformation",    "keeps_power",  "keeps_radiance"};
   return std::ranges::any_of(kKeys, std::bind_front(has_key, json)) ||
-         (std::ranges::any_of(shot.lights, mesh_of) && has_key(json, "center"));
+         (std::ranges::any_of(shot.lights, mesh_of) && json != shot_to_json(shot));
 }
 
 void mark_later_keys(pb::JobRecord& record) {

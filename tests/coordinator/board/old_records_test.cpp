@@ -92,6 +92,12 @@ TEST_F(OldRecords, TheLastReleaseCannotReadAJobWithKeysThatItLacksUntilThatEnds)
   };
   const std::string point = R"("type": "point", "position": [0, 0, 0], )";
   EXPECT_EQ(record_of(point + R"("name": "id")").format(), 1);
+  pb::SubmitRequest posed;
+  posed.set_shot(R"({"lights": [{"type": "mesh", "radiance": 1, "triangles": [[0, 1, 2]],
+      "positions": [[0, 0, 0], [1, 0, 0], [0, 1, 0]], "center": [0, 0, 1]}]})");
+  EXPECT_GT(new_job_record(posed, leader_.scene().record()).format(), 1);
+  posed.set_shot(shot_to_json(parse_shot(posed.shot(), "the shot")));
+  EXPECT_EQ(new_job_record(posed, leader_.scene().record()).format(), 1);
   pb::JobRecord record = record_of(point + R"("id" : "a")");
   EXPECT_GT(record.format(), 1);
   EXPECT_TRUE(ShotStore::is_for_etcd(record));
