@@ -19,4 +19,5 @@ To ignore the clock until there is a majority would let a forgotten push win wit
 
 **Cost.** A median of the workers' clocks for each change. While serials are ahead, 30 bytes or so in each copy.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester found that [a dated copy lost to the backup's term](dated-copy-loses-to-the-backups-term.md), and that [a clock that is set right](clock-set-right-in-mid-term.md) is not followed.
+While serials were ahead, a snapshot, a handover, a removal and two rollbacks with a drain, a pause and a cancellation all held.

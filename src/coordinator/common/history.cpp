@@ -12,14 +12,26 @@ constexpr double kLatestNanosecond = 0x1p62;
 constexpr double kSlackSeconds =
     5;  // A heartbeat that is late makes its worker's clock seem behind.
 
+// Each span counts as `reach` longer than it is.
 bool covers(const google::protobuf::RepeatedPtrField<pb::HistoryRecord::Span>& spans,
-            uint64_t serial) {
-  return std::ranges::any_of(
-      spans, [&](const auto& span) { return span.first() <= serial && serial <= span.last(); });
+            uint64_t serial, uint64_t reach = 0) {
+  return std::ranges::any_of(spans, [&](const auto& span) {
+    return span.first() <= serial && serial <= span.last() + reach;
+  });
 }
 
 uint64_t time_of(const pb::RecordCopy& copy) {
   return copy.has_unix_nanoseconds() ? copy.unix_nanoseconds() : copy.serial();
+}
+
+// Whether `lower` is of a run that led up to `higher`, and so was over before it, though etcd may
+// have forgotten that part. With no date, it is enough that such a run pushed its serial ahead,
+// since the serial then tells no time.
+bool follows(const pb::RecordCopy& higher, const pb::RecordCopy& lower) {
+  if (!lower.has_unix_nanoseconds())
+    return covers(higher.earlier(), lower.serial(), kLeastLeap * 2 * kMaxSpans);
+  return covers(higher.earlier(), lower.serial()) ||
+         (!lower.earlier().empty() && covers(higher.earlier(), lower.earlier().rbegin()->first()));
 }
 
 void unlist(pb::HistoryRecord& record, const pb::RecordCopy& copy) {
@@ -134,8 +146,7 @@ void History::note_copied(const pb::RecordCopy& copy) {
 bool is_later(const pb::RecordCopy& one, const pb::RecordCopy& other) {
   if (one.serial() == other.serial()) return false;
   const auto [lower, higher] = std::ranges::minmax(one, other, {}, &pb::RecordCopy::serial);
-  const bool is_higher_later =
-      covers(higher.earlier(), lower.serial()) || time_of(higher) >= time_of(lower);
+  const bool is_higher_later = follows(higher, lower) || time_of(higher) >= time_of(lower);
   return is_higher_later == (&higher == &one);
 }
 

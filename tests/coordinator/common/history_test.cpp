@@ -87,5 +87,48 @@ TEST_F(HistoryTest, ChangesAfterOneBackupGoByTheTimeThoughItsSerialsAreAhead) {
   expect_in_order(copies);
 }
 
+TEST_F(HistoryTest, TheyDoSoThoughTheRunsOfTwoHistoriesAreInterleaved) {
+  History wrong = term();
+  const pb::RecordCopy kept = change(wrong, kHour);
+  std::vector<pb::RecordCopy> copies;
+  for (int restores = 0; restores < 8; ++restores) {
+    std::vector<pb::RecordCopy> had = {kept};
+    for (int terms = 0; terms < 3; ++terms) {
+      History history = term(etcd_after(had));
+      had.push_back(copies.emplace_back(change(history, 0)));
+    }
+  }
+  expect_in_order(copies);
+}
+
+TEST_F(HistoryTest, AChangeFollowsTheRestOfTheTermThatWasBackedUpWhateverTheClocks) {
+  for (const auto& [before, after] : {std::pair{kHour, 0.0}, {0.0, -kHour}, {0.0, 0.0}}) {
+    History first = term();
+    const pb::RecordCopy kept = change(first, before), forgotten = change(first, before);
+    History restored = term(etcd_after({kept}));
+    expect_in_order({kept, forgotten, change(restored, after)});
+  }
+}
+
+TEST_F(HistoryTest, ItDoesSoIfBothAreDated) {
+  History first = term();
+  const pb::RecordCopy kept = change(first, kHour), forgotten = change(first, 0);
+  History restored = term(etcd_after({kept}));
+  expect_in_order({kept, forgotten, change(restored, -kHour)});
+}
+
+// The later history has had more terms, so its serials are the higher.
+TEST_F(HistoryTest, ASerialThatIsAheadIsNoTimeThoughItsCopyHasNoDate) {
+  History wrong = term();
+  const pb::RecordCopy kept = change(wrong, kHour);
+  History released = term(etcd_after({kept}));
+  pb::RecordCopy forgotten = change(released, 0);
+  forgotten.clear_unix_nanoseconds();
+  forgotten.clear_earlier();
+  History restored = term(etcd_after({kept}));
+  History next = term(etcd_after({kept, change(restored, 0)}));
+  expect_in_order({kept, forgotten, change(next, 0)});
+}
+
 }  // namespace
 }  // namespace ferry::testing

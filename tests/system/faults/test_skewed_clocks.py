@@ -1,6 +1,7 @@
 """Nothing depends on a few machines' time of day."""
 
 import os
+import struct
 import sys
 import types
 
@@ -26,7 +27,7 @@ class SkewTest(GatedTest, RestoreTest):
         self.ferry("push", self.write("city.pbrt", TRIANGLE.replace("5", str(depth))))
         return self.names()["city"]
 
-    def push_on_both_sides_of_a_rollback(self, old):
+    def push_on_both_sides_of_a_rollback(self, old, meanwhile=lambda: None):
         """Returns the later scene, which is pushed while the `old` workers are down."""
         self.push_city(2)
         self.push_triangle()
@@ -36,6 +37,7 @@ class SkewTest(GatedTest, RestoreTest):
         for name in "new-0", "new-1":
             self.farm.add_worker(name)
         self.await_workers(2)
+        meanwhile()
         last = self.push_city(3)
         for worker in old:
             self.farm.restart(worker)
@@ -88,3 +90,34 @@ class Votes(SkewTest):
         self.await_workers(2)
         last = self.push_on_both_sides_of_a_rollback(old)
         self.assertEqual(self.names()["city"], last)
+
+
+class Behind(SkewTest):
+    def set_the_leaders_machine_back(self):
+        """One of the two workers is on it, so the other is outvoted."""
+        self.set_ahead([self.farm.added[0], *self.farm.processes("coordinator")], -3600)
+        other = self.write("other.pbrt", TRIANGLE.replace("5", "4"))
+        wait_until(lambda: self.ferry("push", other, expect=None).returncode == 0, "both workers to take a push")
+
+    def test_a_push_outlasts_the_rest_of_the_term_that_was_backed_up(self):
+        old = self.start_farm(2).processes("worker")
+        self.push_city(1)
+        self.back_up()
+        last = self.push_on_both_sides_of_a_rollback(old, self.set_the_leaders_machine_back)
+        self.assertEqual(self.names()["city"], last)
+
+    def test_a_push_outlasts_a_later_term_once_the_clock_has_been_set_right(self):
+        def set_back_and_right():
+            self.set_the_leaders_machine_back()
+            with open(self.folder / "offset", "r+b") as file:
+                file.write(struct.pack("q", 0))
+
+        old = self.start_farm(2).processes("worker")
+        self.push_city(1)
+        self.back_up()
+        for coordinator in self.farm.processes("coordinator"):
+            self.restart_with(coordinator)
+        self.await_workers(2)
+        last = self.push_on_both_sides_of_a_rollback(old, set_back_and_right)
+        with self.known_bug("clock-set-right-in-mid-term"):
+            self.assertEqual(self.names()["city"], last)
