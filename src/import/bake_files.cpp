@@ -15,6 +15,7 @@
 #include "import/source_choices.h"
 #include "import/usd/usd_importer.h"
 #include "scene/scene_folder.h"
+#include "shading/shot/drift_choice.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {
@@ -189,6 +190,7 @@ double SourceFiles::glow_at(const fs::path& file, double frame) const try {
   then.frame = frame;
   then.shutter = 0;
   then.needs_vectors = false;
+  then.forgoes_vectors = true;
   EmissionMeter meter(importer_memory_, scratch_);
   Warnings of_another_frame;
   find_format(file)->import(file, meter, of_another_frame, then);
@@ -210,6 +212,7 @@ void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings, bool is
     }
     Shot shot = complete_shot(std::move(imported), scene, files_[i].string(), warnings);
     if (shots_[i].is_animated) shot.source_choices = choices_in(options_);
+    if (shot.only_drifts()) shot.source_choices.emplace_back(kDriftChoice);
     shot.idle_lights = shots_[i].roster.lights_idle_in(shot);
     check_shot(shot, files_[i].string());
     scene.shots.push_back({shot_names_[i], shot_to_json(shot)});

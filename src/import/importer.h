@@ -30,10 +30,13 @@ struct ImportOptions {
   UnsupportedKinds allowed;
   // Motion is read though the frame is sharp, over kShutterOfVectors if there is no other shutter.
   bool needs_vectors = false;
+  // It is not, even if a stage's own settings ask for vectors: the shot may blur by itself.
+  bool forgoes_vectors = false;
   std::shared_ptr<FileVersions> versions;  // The frames of a sequence share one.
 
   bool has_shutter_of(const ImportOptions& other) const {
-    return shutter == other.shutter && needs_vectors == other.needs_vectors;
+    return shutter == other.shutter && needs_vectors == other.needs_vectors &&
+           forgoes_vectors == other.forgoes_vectors;
   }
 };
 

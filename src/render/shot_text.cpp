@@ -5,6 +5,7 @@
 #include "base/utf8.h"
 #include "scene/image_blob.h"
 #include "shading/lights/light_groups.h"
+#include "shading/shot/drift_choice.h"
 #include "shading/shot/item_matching.h"
 #include "shading/shot/keyframes.h"
 #include "shading/shot/light_identity.h"
@@ -36,6 +37,10 @@ bool has_other_than_zero(const Json& json) {
 
 // A print has the key even for a camera that stands still.
 bool states_motion(const Json& record) { return has_other_than_zero(member(record, "motion")); }
+
+bool was_baked_with_drifts(const Shot& scenes) {
+  return std::ranges::count(scenes.source_choices, kDriftChoice) > 0;
+}
 
 }  // namespace
 
@@ -89,7 +94,7 @@ LaidShot ShotText::lay_over(std::span<const NamedShot> scene_shots, const Laying
       laid.origins.push_back({.item = item});
   }
   check_shutter(laying, scenes, laid.shot);
-  if (scenes.only_drifts()) laid.shot.shutter_range = scenes.shutter_range;
+  if (was_baked_with_drifts(scenes)) laid.shot.shutter_range = scenes.shutter_range;
 
   laid.shot.source_choices.clear();
   keep_only_idle_groups(laid.shot);
@@ -129,6 +134,8 @@ bool ShotText::has_moves() const {
 
 bool ShotText::blurs_by_hand() const {
   if (outline().contains("shutter") || member(outline(), "source_shutter") > 0) return false;
+  // So it is in the print of a sharp frame with vectors, whose motions serve only those.
+  if (member(outline(), "shutter_range") == Json{0, 0}) return false;
   const Json& lights = member(outline(), "lights");
   return lists_a_motion_ || states_motion(member(outline(), "camera")) ||
          std::any_of(lights.begin(), lights.end(), states_motion);
@@ -181,7 +188,7 @@ std::string ShotText::lack_of_motion(const Laying& laying, const Shot& scenes,
         "time, and not at it; render from that file itself",
         opens, opens + whole);
   }
-  if (shutter > 0 && scenes.only_drifts()) {
+  if (shutter > 0 && was_baked_with_drifts(scenes)) {
     return fmt::format(
         "is {}, but the scene's animated file was read for a sharp frame with motion vectors; "
         "render from that file itself",

@@ -5,6 +5,8 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "shading/shot/drift_choice.h"
+
 namespace ferry {
 namespace {
 
@@ -59,6 +61,17 @@ TEST(ShotText, APrintIsRefusedOverAnotherCameraThanItsOwn) {
   const Shot closeup{.source_shutter = 0, .source_choices = {"camera=/closeup"}};
   EXPECT_NO_THROW(laid(printed_shot(closeup, ""), closeup));
   EXPECT_THROW(laid(printed_shot(closeup, ""), {.source_shutter = 0}), BadInput);
+}
+
+// d44ac740 baked such a shot for a stage that turns its blur off and asks for vectors.
+TEST(ShotText, OnlyASceneThatSaysThatItDriftsCannotBeBlurred) {
+  Shot sharp{.source_shutter = 0.5, .shutter_range = {0, 0}};
+  EXPECT_EQ(laid(R"({"shutter": 0.25})", sharp).shutter_range[1], 0.5);
+  EXPECT_EQ(laid(R"({"shutter_range": [0, 1]})", sharp).shutter_range[1], 1);
+  const std::string print = printed_shot(sharp, "");
+  sharp.source_choices = {std::string(kDriftChoice)};
+  EXPECT_THROW(laid(R"({"shutter": 0.25})", sharp), BadInput);
+  EXPECT_EQ(printed_shot(sharp, ""), print);
 }
 
 TEST(ShotText, TheScenesCropFollowsTheResolution) {

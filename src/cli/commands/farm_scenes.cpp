@@ -33,7 +33,7 @@ std::string full_path_of(const PushOrder& order) {
 // it.
 std::string describe(const ImportOptions& import) {
   const auto& [frame, shutter, variants, camera, animation, frames_per_second, allowed,
-               needs_vectors, versions] = import;
+               needs_vectors, forgoes_vectors, versions] = import;
   return fmt::format("{}\n{}\n{}\n{}\n{}\nfalse{}{}", frame ? fmt::to_string(*frame) : "",
                      fmt::join(variants, "\n"), camera, animation, frames_per_second,
                      shutter ? fmt::format("\n{}", *shutter) : "",

@@ -178,10 +178,12 @@ ImportOptions ShotOptions::import_options_for(const ShotText& text, const Import
   ImportOptions options = with_choices(at_frame(given, frame), text.source_choices());
   if (frame) options.versions = versions_;
   // --time holds the source still while the shot's own camera and lights play.
-  if (given.frame && frame && text.has_moves()) return options;
+  const bool is_held = given.frame && frame && text.has_moves();
+  options.forgoes_vectors = is_held || text.blurs_by_hand();
+  if (is_held) return options;
   const std::optional<double> time = time_of_keys(given, frame);
   options.shutter = text.shutter_at(time);
-  options.needs_vectors = !(options.shutter > 0) && !text.blurs_by_hand() &&
+  options.needs_vectors = !(options.shutter > 0) && !options.forgoes_vectors &&
                           (aovs_ ? aovs_->motion : text.asks_for_vectors(time));
   return options;
 }

@@ -33,6 +33,7 @@ std::string request_for(const std::filesystem::path& path, const ImportOptions& 
   if (options.frame) request["frame"] = *options.frame;
   if (options.shutter) request["shutter"] = *options.shutter;
   if (options.needs_vectors) request["needs_vectors"] = true;
+  if (options.forgoes_vectors) request["forgoes_vectors"] = true;
   return request.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace);
 }
 

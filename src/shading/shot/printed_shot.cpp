@@ -7,6 +7,7 @@
 #include <set>
 
 #include "base/hash.h"
+#include "shading/shot/drift_choice.h"
 #include "shading/shot/field_rules.h"
 #include "shading/shot/item_matching.h"
 #include "shading/shot/keyframes.h"
@@ -217,6 +218,7 @@ std::string printed_shot(Shot shot, const std::string& name) {
   const bool is_animated = shot.source_shutter.has_value();
   shot.source_shutter.reset();
   shot.source_shutter_open = 0;
+  std::erase(shot.source_choices, kDriftChoice);
   if (is_animated) shot.idle_lights.clear();
   std::string text = shot_to_file_text(shot);
   if (!is_animated) return text;

@@ -4,6 +4,7 @@ import json
 
 import numpy
 
+from harness import read_exr
 from test_usd_furnace import STANDARD, curve
 from usd_front import ONE_FACE, FrontTest, attribute, card, corners, placed
 from usd_stages import BINDS, bound, glowing, material, prim, shader
@@ -149,12 +150,33 @@ class SharpVectors(FrontTest):
         printed = {key: value for key, value in self.shot(stage).items() if key not in ("resolution", "spp", "aovs")}
         self.assertGreater(abs(self.assert_unchanged(stage, **printed)["motion.X"]).max(), 1)
 
-    def test_what_was_baked_for_vectors_is_not_blurred(self):
+    def asking_for_vectors(self, *prims):
         variable = prim("RenderVar", "vectors", 'uniform string sourceName = "motionvector"')
         product = prim("RenderProduct", "product", "rel orderedVars = </vectors>")
         settings = prim("RenderSettings", "settings", "rel products = </product>")
-        stage = self.front(*SET, variable, product, settings, shape("Cube", "/lace", TUMBLES), metadata='renderSettingsPrimPath = "/settings"')
-        self.ferry("bake", stage, "-o", "baked")
+        return self.front(*prims, variable, product, settings, metadata='renderSettingsPrimPath = "/settings"')
+
+    def test_what_was_baked_for_vectors_is_not_blurred(self):
+        self.ferry("bake", self.asking_for_vectors(*SET, shape("Cube", "/lace", TUMBLES)), "-o", "baked")
         self.assertGreater(abs(self.picture("baked", shutter=0)["motion.X"]).max(), 1)
         self.write("blurred.json", json.dumps({"shutter": 0.5}))
         self.assert_fails(["render", "baked", "--shot", "blurred.json", "-o", "no.exr"], "--allow motion")
+
+    def test_a_stage_that_asks_for_vectors_lets_the_shot_blur(self):
+        prims = *SET, shape("Cube", "/lace", TUMBLES)
+        keys = {"1": {"position": [0, 0, 20], "look_at": [0, 0, 0]}, "2": {"position": [1, 0, 20], "look_at": [1, 0, 0]}}
+        by_keys = {"shutter": 0.5, "camera": {"keys": keys}}
+        by_hand = {"camera": {"motion": {"position": [0.5, 0, 0], "look_at": [0.5, 0, 0]}}}
+        for shot in by_keys, by_hand:
+            self.write("blurred.json", json.dumps(shot))
+            pictures = []
+            for write in self.front, self.asking_for_vectors:
+                self.ferry("render", write(*prims), "--time", 1, "--frames", 1, "--shot", "blurred.json", "--resolution", "64x64", "--spp", 4, "-o", "held.#.exr")
+                pictures.append(read_exr(self.folder / "held.1.exr").rgb)
+            numpy.testing.assert_array_equal(*pictures)
+
+    def test_a_print_whose_lamp_moves_keeps_the_vectors(self):
+        lamp = prim("SphereLight", "bulb", placed(translate={1: (0, 3, 5), 2: (1, 3, 5)}))
+        stage = self.asking_for_vectors(*SET, lamp, shape("Cube", "/lace", TUMBLES))
+        printed = {key: value for key, value in self.shot(stage).items() if key not in ("resolution", "spp")}
+        self.assertGreater(abs(self.picture(stage, **printed)["motion.X"]).max(), 1)

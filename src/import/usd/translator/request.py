@@ -9,6 +9,7 @@ class Request:
     frame: float | None = None  # A time code. None stands for the stage's first.
     shutter: float | None = None  # In time codes from the frame on. The camera's own serves if it is as long.
     needs_vectors: bool = False  # The shot has the layer `motion`.
+    forgoes_vectors: bool = False  # The shot may blur by itself, so nothing may drift.
     variants: list = ()  # Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
     camera: str = ""  # A prim's path.
     memory: int = 1 << 30  # Above this many resident bytes, payloads that have been read are unloaded.

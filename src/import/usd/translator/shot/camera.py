@@ -137,7 +137,8 @@ class Framing:
         return (opens, closes) if closes > opens else (0, 0)
 
     def _needs_vectors(self) -> bool:
-        return self._context.request.needs_vectors or "motion" in self._settings.shot_keys["aovs"]
+        request = self._context.request
+        return request.needs_vectors or ("motion" in self._settings.shot_keys["aovs"] and not request.forgoes_vectors)
 
     def _is_sharp(self) -> bool:
         return bool(self._settings.get("disableMotionBlur") or self._settings.get("instantaneousShutter"))
