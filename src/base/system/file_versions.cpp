@@ -34,6 +34,13 @@ bool has_changed_since(const std::filesystem::path& path, Clock::time_point sinc
   return changed > since && changed <= Clock::now();
 }
 
+// A backup's hard link, or a new mode, changes a file's status but not its folder's.
+bool has_arrived_since(const std::filesystem::path& path, Clock::time_point since) {
+  std::error_code ignored;
+  return has_changed_since(path, since) &&
+         has_changed_since(std::filesystem::canonical(path, ignored).parent_path(), since);
+}
+
 [[noreturn]] void refuse(const std::filesystem::path& path) {
   throw BadInput(
       "{}: has changed since the sequence began, so its later frames would not match the earlier "
@@ -57,7 +64,7 @@ void FileVersions::watch(const std::function<void()>& read) {
   read();
   watching.reset();
   for (const auto& [path, version] : newly_read_) {
-    if (names_.contains(path.filename()) && has_changed_since(path, began_)) refuse(path);
+    if (names_.contains(path.filename()) && has_arrived_since(path, began_)) refuse(path);
   }
   for (const auto& [path, version] : newly_read_) names_.insert(path.filename());
   first_read_.merge(newly_read_);

@@ -41,11 +41,15 @@ TEST(FileVersions, SoDoesANewFileThatMayHideOneThatWasRead) {
   };
   const std::filesystem::path first = save("first");
   const std::filesystem::path second = save("second");
+  const std::filesystem::path third = save("third");
   FileVersions versions;
   versions.watch([&] { Stamp::of_file(first); });
   EXPECT_NO_THROW(versions.watch([&] { Stamp::of_file(second); }));
 
   save("unread");
+  std::filesystem::create_hard_link(third, folder.path() / "backup");
+  EXPECT_NO_THROW(versions.watch([&] { Stamp::of_file(third); }));
+
   const std::filesystem::path own = save("own");
   EXPECT_THROW(versions.watch([&] { Stamp::of_file(own); }), BadInput);
 }
