@@ -123,6 +123,16 @@ class SharpVectors(FrontTest):
         plain, full = (self.picture(stage, "--time", 1.37, spp=64, aovs=layers) for layers in ([], ["motion"]))
         numpy.testing.assert_array_equal(full.rgb, plain.rgb)
 
+    def test_a_thick_curve_that_rolls(self):
+        rolls = placed(translate=(0, 0, 1), rotateXYZ={1: NONE, 2: (60, 0, 0)})
+        prims = *SET, material("wax", STANDARD), prim("Xform", "roller", rolls, curve("tube", points=[(-1, 0, 0), (1, 0, 0)]))
+        expected, found = (
+            abs(self.picture(self.front(*prims, shutter=(0, closes)), aovs=["motion"], shutter=0)["motion.Y"]).max() for closes in (0.5, 0)
+        )
+        self.assertGreater(expected, 3)
+        with self.known_bug("rolling-curve-has-no-vectors"):
+            self.assertAlmostEqual(found, expected, delta=0.1)
+
     def test_what_has_no_size_yet(self):
         self.assert_unchanged(self.front(*SET, *in_a_grid(list(OF_NO_SIZE.values()))))
 
