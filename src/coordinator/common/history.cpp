@@ -9,8 +9,8 @@ constexpr int kMaxSpans = 32;
 constexpr int kMaxListed = 32;
 constexpr uint64_t kLeastLeap = 1 << 24;
 constexpr double kLatestNanosecond = 0x1p62;
-constexpr double kSlackSeconds =
-    5;  // A heartbeat that is late makes its worker's clock seem behind.
+// A heartbeat that is late makes its worker's clock seem behind.
+constexpr double kSlackSeconds = 5;
 
 // Each span counts as `reach` longer than it is.
 bool covers(const google::protobuf::RepeatedPtrField<pb::HistoryRecord::Span>& spans,
@@ -62,15 +62,21 @@ uint64_t History::time_of_day(double correction) const {
       std::clamp((runtime_.unix_seconds() + correction) * 1e9, 0.0, kLatestNanosecond));
 }
 
-// A leader that learns that its clock is behind starts another run.
+// The steady clock may be slow by an eighth.
+bool History::has_leapt(const RunStart& start, uint64_t time) const {
+  const double longest = seconds(runtime_.now() - start.instant) * 8 / 7 + kSlackSeconds;
+  return time > start.time_of_day + static_cast<uint64_t>(longest * 1e9);
+}
+
+// A leader starts another run if most clocks say that its last began too early.
 uint64_t History::next_serial() {
   auto& spans = *record_.mutable_spans();
   uint64_t serial = last_serial() + 1;
-  const double correction = clock_correction();
-  if (!span_correction_ || correction > *span_correction_ + kSlackSeconds) {
-    span_correction_ = correction;
-    serial =
-        std::max(serial, time_of_day(correction)) + kLeastLeap + runtime_.random() % kLeastLeap;
+  const std::optional<double> correction = clock_correction();
+  const uint64_t now = time_of_day(correction.value_or(0));
+  if (!run_start_ || (correction && has_leapt(*run_start_, now))) {
+    run_start_ = {runtime_.now(), now};
+    serial = std::max(serial, now) + kLeastLeap + runtime_.random() % kLeastLeap;
     spans.Add()->set_first(serial);
   }
   if (spans.size() > kMaxSpans) {
@@ -122,7 +128,7 @@ void History::close_gaps() {
 // Changes that were taken back are in no span until the gaps are closed, so until then only the
 // serials say that later ones follow them.
 std::vector<pb::RecordCopy> History::dated_copies() const {
-  const double correction = clock_correction();
+  const double correction = clock_correction().value_or(0);
   const uint64_t now = time_of_day(correction), latest = time_of_day(correction + kSlackSeconds);
   std::vector<pb::RecordCopy> copies;
   for (const auto& entry : uncopied_) {

@@ -40,17 +40,24 @@ class History {
   std::function<void()> on_uncopied = [] {};
   // It may add to a change's writes. What it adds is not copied.
   std::function<void(uint64_t serial, Election::Writes&)> on_write = [](uint64_t, auto&) {};
-  // The seconds to add to this machine's time of day.
-  std::function<double()> clock_correction = [] { return 0.0; };
+  // The seconds to add to this machine's time of day, or nothing if too few clocks could outvote
+  // it.
+  std::function<std::optional<double>()> clock_correction = [] { return std::nullopt; };
 
  private:
+  struct RunStart {
+    Instant instant;
+    uint64_t time_of_day = 0;
+  };
+
   uint64_t time_of_day(double correction) const;
+  bool has_leapt(const RunStart& start, uint64_t time) const;
   uint64_t next_serial();
 
   Runtime& runtime_;
   Election& election_;
-  pb::HistoryRecord record_;               // Its `uncopied` has the changes under way too.
-  std::optional<double> span_correction_;  // That with which this leader's latest run began.
+  pb::HistoryRecord record_;           // Its `uncopied` has the changes under way too.
+  std::optional<RunStart> run_start_;  // Of this leader's latest run.
   Copies uncopied_;
 };
 

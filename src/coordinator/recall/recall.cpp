@@ -14,13 +14,14 @@ double median_of(std::vector<double> offsets) {
 
 // The median of the clocks of the leader and of each failure domain, less the leader's. A domain's
 // is the median of its workers'.
-double median_clock_offset(const Membership& membership) {
+std::optional<double> median_clock_offset(const Membership& membership) {
   std::map<uint32_t, std::vector<double>> by_domain;
   for (const auto& [name, worker] : membership.known()) {
     const Member& member = membership[worker];
     if (!member.is_unheard() && std::isfinite(member.clock_offset))
       by_domain[membership.domain_number(worker)].push_back(member.clock_offset);
   }
+  if (by_domain.size() < 2) return std::nullopt;
   std::vector<double> votes = {0};
   for (const auto& [domain, offsets] : by_domain) votes.push_back(median_of(offsets));
   return median_of(std::move(votes));

@@ -67,6 +67,18 @@ TEST_F(HistoryTest, AWrongClockAtTheFirstChangeDoesNotMisplaceTheNext) {
   }
 }
 
+TEST_F(HistoryTest, SerialsFollowAClockThatIsSetForwardOnlyIfOthersBearItOut) {
+  History history = term();
+  const uint64_t first = change(history, 0).serial();
+  world_.hardware.wall_clock_error = 1h;
+  history.clock_correction = [] { return std::nullopt; };
+  history.write({{"names/city", "a scene"}});
+  EXPECT_EQ(history.last_serial(), first + 1);
+  const uint64_t leapt = change(history, 0).serial();
+  EXPECT_GT(leapt, first + static_cast<uint64_t>(kHour * 1e9));
+  EXPECT_EQ(change(history, 0).serial(), leapt + 1);
+}
+
 TEST_F(HistoryTest, AChangeFollowsThoseThatLedUpToItWhateverTheClocks) {
   std::vector<pb::RecordCopy> copies;
   for (const double error : {kHour, 0.0, -kHour, 2 * kHour, kHour, 0.0, 0.0}) {

@@ -119,5 +119,4 @@ class Behind(SkewTest):
             self.restart_with(coordinator)
         self.await_workers(2)
         last = self.push_on_both_sides_of_a_rollback(old, set_back_and_right)
-        with self.known_bug("clock-set-right-in-mid-term"):
-            self.assertEqual(self.names()["city"], last)
+        self.assertEqual(self.names()["city"], last)
