@@ -99,3 +99,18 @@ Rows 13, 14 and 19, and the fuzzers' memory, stay as they were. No check showed 
 | The history checker lets a `done` job be unstored during a move | Sound, by reading. The manual says that nothing is `stored` until it has been found in the new place. `moves_complete` ends the excuse after 120 s, and all workers are then destroyed and every image is checked |
 | It lets a job expire after a squeeze has begun | Sound, by reading. The job must still have had `keep-images` and its stated time, which is the promise. As with a hoard, the excuse does not end with the squeeze, so it would miss a later expiry that was allowed in time but needless |
 | `Browser.double_click` states its count | As strict, by reading. Chromium still finds the element under the point, and makes both clicks and the `dblclick` itself. The driver's own was no double click on a slow browser. The final's button ignores a second click by that count, so its test would pass without `isSendingFinal` |
+
+## A frame that could not cross its links
+
+`LastingFault.NobodyCrawlsOnANetworkThatIsSlowForAll` drew its frame from the timeline, so a change to any role drew another. At 8d35464f it drew one that did not finish in the test's 390 s. The test was wrong, and its frame is now fixed. Its limits, its links and its assertions are as they were.
+
+| Frame | Rays sent | On the roles of 1e0a95e1 | On those of 8d35464f |
+|---|---|---|---|
+| Drawn at 1e0a95e1: 8 samples | 10.4 MB | 203 s | 186 s |
+| Drawn at 8d35464f: 36 samples | 47.4 MB | 836 s | 891 s |
+| The fixed one: 8 samples | 13.7 MB | 235 to 251 s, over 3 start times | 223 to 254 s, over 12 |
+
+- **It cannot fit.** Four lines of 30 KiB/s carry 47.9 MB in 390 s. On fast links the second frame sends 47.2 MB of rays and 1.6 MB of results, before the scene, the tiles and the tests of links.
+- **It was not stuck.** The busiest line had 887 s of traffic in those 891 s. It finished 104,256 paths, which is the frame's count, and started 218 again. Its progress did stand still for up to two minutes, on both builds.
+- **The draw decided.** Of 30 other frames, 5 took over 390 s. One of those also had a worker listed as slow, on both builds: `StallWatch` relieved it while it waited for texture pages. `LinkGauge` did not say that it crawled.
+- **It is as strict.** The fixed frame is heavier than the last that passed. Both show a `LinkGauge` that never acquits, and one that condemns after one slow test. Neither shows one that only ignores how long the other worker took.

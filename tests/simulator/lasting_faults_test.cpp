@@ -220,7 +220,8 @@ TEST_F(LastingFault, AWorkerWhoseLinkCrawlsIsLeftOutUntilItIsMended) {
 TEST_F(LastingFault, NobodyCrawlsOnANetworkThatIsSlowForAll) {
   for (size_t index = 0; index < 4; ++index)
     farm_.network.slow_lines[worker(index).name] = {30 * kKilobyte};
-  const Artist& artist = order(toy_scenes()[1]);
+  Random random(12);  // Its rays are 14 MB. The largest frames' are more than the lines can carry.
+  const Artist& artist = place(orders_.emplace_back("ann/new", toy_scenes()[1], 12, 8, random));
   for (int second = 0; second < 90; ++second, run_for(1s))
     ASSERT_TRUE(std::ranges::none_of(ask_about_the_farm().workers(), &pb::WorkerInfo::slow));
   EXPECT_TRUE(finishes(artist, 5min));
