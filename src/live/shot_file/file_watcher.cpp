@@ -4,6 +4,9 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <cerrno>
+#include <thread>
+
 #include "base/error.h"
 #include "base/system/file.h"
 
@@ -16,6 +19,15 @@ namespace fs = std::filesystem;
 // after a change, the text itself is compared.
 constexpr std::chrono::seconds kCoarsestTick{2};
 constexpr std::chrono::seconds kLongestSave{2};
+constexpr std::chrono::milliseconds kLockPeriod{5};
+
+// A lock that is held for longer than a save takes is not that of a save, and may never be freed.
+void wait_for_other_saves(const File& folder) {
+  const auto end = std::chrono::steady_clock::now() + kLongestSave;
+  while (::flock(folder.descriptor(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK &&
+         std::chrono::steady_clock::now() < end)
+    std::this_thread::sleep_for(kLockPeriod);
+}
 
 }  // namespace
 
@@ -55,7 +67,7 @@ void FileWatcher::save(std::string text) {
   // rename, if the file system has such locks.
   file.draft().sync();
   const File folder = File::open(fs::absolute(target).parent_path());
-  ::flock(folder.descriptor(), LOCK_EX);
+  wait_for_other_saves(folder);
   if (const Bytes now = fs::exists(target) ? read_file(target) : Bytes();
       !now.empty() && text_of(now) != text_)
     throw BadInput("another program has just saved the file; save again, to add your changes");
