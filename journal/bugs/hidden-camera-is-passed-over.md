@@ -8,7 +8,7 @@
 
 **Cause.** Beyond the unloaded stage, only the walk over what is drawn offered cameras.
 
-**Fix.** The roster offers those that only this frame hides. The others count if the stage has no camera besides, since an asset's own hidden camera must not take the shot's place. A payload that is always hidden is still not opened. Cameras in instances have since come to [rank with the rest](instanced-camera-is-passed-over.md).
+**Fix.** The roster offers those that only this frame hides. The others count if the stage has no camera besides, since an asset's own hidden camera must not take the shot's place. A payload that is always hidden is still not opened. Cameras in instances [come last](instanced-camera-is-passed-over.md).
 
 **Test.** `system.usd_off_frames.Cameras`.
 

@@ -32,25 +32,42 @@ class DefaultCamera(FrontTest):
         self.assertEqual(self.distances(*cars), [16, 16])
 
     def test_one_in_an_instance_gives_its_shutter_to_what_moves(self):
-        self.assertEqual(self.distances(self.rig(camera=shutter_of(0, 0.5), arc=self.INSTANCE)), [7, 7])
+        for body, arc in ("", self.INSTANCE), (HIDDEN, self.INSTANCE), (GONE, self.LOADED_INSTANCE):
+            self.assertEqual(self.distances(self.rig(body, camera=shutter_of(0, 0.5), arc=arc)), [7, 7])
 
     def test_a_hidden_one_gives_its_shutter_though_a_later_payload_has_another(self):
         self.layer("crane.usda", prim("Xform", "crane", self.LATER))
         crane = prim("Xform", "crane", metadata="payload = @./crane.usda@</crane>")
         self.assertEqual(self.distances(self.rig(GONE, camera=shutter_of(0, 0.5)), crane), [7, 7])
 
-    def test_the_first_may_be_in_an_instance(self):
+    def test_an_instanced_prop_does_not_take_the_shot(self):
         self.assertEqual(self.distances(self.rig(arc="references"), self.LATER), [7, 7])
-        self.assertEqual(self.distances(self.rig(arc=self.INSTANCE), self.LATER), [7, 7])
+        for arc in self.INSTANCE, self.LOADED_INSTANCE:
+            for body in "", GONE:
+                with self.subTest(arc=arc, body=body):
+                    self.assertEqual(self.distances(self.rig(body, arc=arc), self.LATER), [1, 1])
+
+    def test_an_instanced_prop_takes_neither_the_shot_nor_the_shutter_from_one_in_a_payload(self):
+        for arc, body, own in (self.INSTANCE, "", ""), (self.LOADED_INSTANCE, GONE, ""), (self.INSTANCE, "", HIDDEN):
+            with self.subTest(arc=arc, body=body, own=own):
+                self.layer("crane.usda", prim("Xform", "crane", prim("Camera", "own", own, shutter_of(0, 0.5), placed(translate=(0, 0, 1)))))
+                crane = prim("Xform", "crane", body, metadata="payload = @./crane.usda@</crane>")
+                self.assertEqual(self.distances(self.rig(camera=shutter_of(0, 0.25), arc=arc), card("early", MOVES), crane), [1, 1])
+
+    def test_an_instanced_prop_yields_within_a_hidden_group_too(self):
+        self.layer("set.usda", prim("Xform", "set", prim("Xform", "group", HIDDEN, self.rig(arc=self.INSTANCE), self.LATER)))
+        self.assertEqual(self.distances(prim("Xform", "set", GONE, metadata="payload = @./set.usda@</set>")), [1, 1])
 
     def test_one_of_last_resort_lasts_while_its_rig_is_hidden(self):
         for how in {"arc": self.INSTANCE}, {"camera": HIDDEN}, {"camera": HIDDEN, "arc": self.LOADED_INSTANCE}:
             self.assertEqual(self.distances(self.rig(GONE, **how)), [7, 7])
 
-    def test_an_instance_in_a_payload_ranks_as_a_plain_payload_does(self):
+    def test_among_instances_one_in_a_payload_that_is_never_drawn_comes_last(self):
+        self.layer("crane.usda", prim("Xform", "crane", self.LATER))
+        crane = prim("Xform", "crane", metadata=f"{self.LOADED_INSTANCE} = @./crane.usda@</crane>")
         for body, camera, expected in ("", "", 7), (GONE, "", 7), ("", GONE, 7), (GONE, HIDDEN, 1), (GUIDE, "", 1):
             with self.subTest(body=body, camera=camera):
-                self.assertEqual(self.distances(self.rig(body, camera=camera, arc=self.LOADED_INSTANCE), self.LATER), [expected] * 2)
+                self.assertEqual(self.distances(self.rig(body, camera=camera, arc=self.LOADED_INSTANCE), crane), [expected] * 2)
 
     def test_it_is_that_of_the_first_nested_instance_that_may_show(self):
         cars = (self.rig(how, placed(translate=(0, 0, z)), name=f"car_{z}", arc=self.INSTANCE) for z, how in ((1, HIDDEN), (2, GUIDE), (3, GONE), (4, "")))
@@ -60,8 +77,9 @@ class DefaultCamera(FrontTest):
 
     def test_it_is_that_of_the_first_instance_in_a_stage_that_is_shared_out(self):
         before = [prim("Xform", f"x{number}") for number in range(300)]
-        cars = (self.rig(placed(translate=(0, 0, z)), name=f"car_{z}", arc=self.LOADED_INSTANCE) for z in range(600, 0, -1))
-        self.assertEqual(self.distances(*before, *cars, self.LATER), [607, 607])
+        cars = [self.rig(placed(translate=(0, 0, z)), name=f"car_{z}", arc=self.LOADED_INSTANCE) for z in range(600, 0, -1)]
+        self.assertEqual(self.distances(*before, *cars), [607, 607])
+        self.assertEqual(self.distances(*before, *cars, self.LATER), [1, 1])
 
     def test_one_in_the_prototype_of_a_point_instancer_does_not_count(self):
         for arc in "references", self.INSTANCE, "payload":

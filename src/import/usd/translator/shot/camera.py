@@ -7,12 +7,13 @@ from collections.abc import Iterable
 from pxr import Gf, Sdf, Usd, UsdGeom
 
 from composition.animation import corners_within, varying_attributes
+from composition.hidden import loads_as_instance
 from composition.traversal import normalized
 from composition.turns import to_world
 from controls.idle import CAMERA
 from controls.unread import refuse_own_controls
 from shot.camera_motion import MOST_KEYS, View, follow
-from shot.camera_search import InstancedCameras, cameras_under
+from shot.camera_search import InstancedCameras, first_camera_under
 from shutter import Shutter
 from stream import StageError, blaming, require_finite
 
@@ -30,25 +31,35 @@ class Framing:
     def __init__(self, context, asked_for, purposes):
         self._context = context
         self._settings = None
-        self._is_spare = False  # Whether the camera, if any, yields to every other.
+        self._path = None
+        self._tier = (False, False)  # Whether the camera is in an instance, and whether it is spare. The lowest wins.
         self._instanced = InstancedCameras(purposes)
         self._has_met_instanced = self._has_met_spare = False
         self._asked_for = asked_for
         if asked_for and not (Sdf.Path.IsValidPathString(asked_for) and asked_for.startswith("/")):
             raise StageError(f"--camera {asked_for}: give a prim's whole path, such as /World/camera")
-        # A hidden camera counts, unless it is in a payload: most tools hide their cameras.
-        first = next(cameras_under(context.stage.usd.GetPseudoRoot(), enters_payloads=True), None)
-        self._path = first.GetPath() if first else None
         self._ranks = {}  # By a prim's path, those of its children's names.
+        # A hidden camera counts, unless it is in a payload: most tools hide their cameras.
+        if first := first_camera_under(context.stage.usd.GetPseudoRoot(), enters_payloads=True):
+            self.offer(first)
 
     @property
     def has_camera(self):
         return self._path is not None
 
-    def offer(self, camera):
+    @property
+    def has_own_camera(self) -> bool:
+        """Whether it has one that is named, or is neither spare nor in an instance."""
+        return self._is_named() or (self.has_camera and not any(self._tier))
+
+    def _is_named(self) -> bool:
+        return bool(self._asked_for or self._settings.camera())
+
+    def offer(self, camera: Usd.Prim, is_spare: bool = False) -> None:
         """One that the walk has met, which may be in a payload."""
-        if not self._path or self._comes_first(camera.GetPath()):
-            self._path = camera.GetPath()
+        tier = camera.IsInstanceProxy(), is_spare
+        if not self._path or tier < self._tier or (tier == self._tier and self._comes_first(camera.GetPath())):
+            self._path, self._tier = camera.GetPath(), tier
 
     def _comes_first(self, path: Sdf.Path) -> bool:
         """Whether it is before the camera so far, in the stage's order."""
@@ -80,29 +91,29 @@ class Framing:
 
     def reconsider(self, paths: Iterable[str]) -> bool:
         """Offers the cameras at or under those paths, unless one is named. Returns whether the camera is now another."""
-        if self._asked_for or self._settings.camera():
+        if self._is_named():
             return False
         before = self._path
-        if self._is_spare:
-            self._path = None
-        self._offer_under(paths)
-        self._is_spare = not self._path
-        if self._is_spare:
-            self._path = before
-            self._offer_under(self._context.spare_cameras)
+        self._offer_under(paths, is_spare=False)
+        if not self.has_own_camera:
+            self._offer_under(self._context.spare_cameras, is_spare=True)
             self._context.spare_cameras.clear()
         return self._path != before
 
-    def _offer_under(self, paths: Iterable[str]) -> None:
+    def _offer_under(self, paths: Iterable[str], is_spare: bool) -> None:
         stage = self._context.stage
         for path in map(Sdf.Path, sorted(paths)):
             with contextlib.suppress(StageError):
+                above = filter(None, map(stage.usd.GetPrimAtPath, path.GetPrefixes()[:-1]))
+                at_best = any(map(loads_as_instance, above)), is_spare
+                if self._path and at_best > self._tier:
+                    continue
                 if self._path:
                     stage.peek_at(path.GetCommonPrefix(self._path))  # Its children's order decides.
-                    if not self._comes_first(path):
+                    if at_best == self._tier and not self._comes_first(path):
                         continue
-                if camera := next(cameras_under(stage.peek_at(path)), None):
-                    self.offer(camera)
+                if camera := first_camera_under(stage.peek_at(path)):
+                    self.offer(camera, is_spare)
                 stage.unload_if_short_of_memory(path)
 
     def shutter(self) -> Shutter:

@@ -1,6 +1,6 @@
-"""A camera has the same claim to be the stage's first whether or not its asset is instanced."""
+"""The search for the stage's first camera. One in an instance is likely a prop's, so it yields to all that are outside."""
 
-from collections.abc import Collection, Iterator
+from collections.abc import Collection
 
 from pxr import Sdf, Usd, UsdGeom
 
@@ -10,19 +10,23 @@ INHERITED, NEVER_SHOWN = "inherited", "never shown"  # In the place of a purpose
 DEFINED = Usd.PrimIsActive & Usd.PrimIsDefined & ~Usd.PrimIsAbstract
 
 
-def cameras_under(root: Usd.Prim, enters_payloads: bool = False) -> Iterator[Usd.Prim]:
-    """The first is the stage's first there. One in a point instancer's prototype has no place of its own."""
+def first_camera_under(root: Usd.Prim, enters_payloads: bool = False) -> Usd.Prim | None:
+    """One in a point instancer's prototype has no place of its own."""
+    instanced = None
     entered: set[Sdf.Path] = set()
     prims = iter(Usd.PrimRange(root, Usd.TraverseInstanceProxies(Usd.PrimDefaultPredicate)))
     for prim in prims:
         if prim.IsA(UsdGeom.PointInstancer) or (not enters_payloads and prim.HasPayload() and prim != root):
             prims.PruneChildren()
         elif prim.IsA(UsdGeom.Camera):
-            yield prim
+            if not prim.IsInstanceProxy():
+                return prim
+            instanced = instanced or prim
         elif prim.IsInstance():
             if (shared := prim.GetPrototype().GetPath()) in entered:
                 prims.PruneChildren()
             entered.add(shared)
+    return instanced
 
 
 class InstancedCameras:

@@ -23,7 +23,7 @@ class EarlyShutter:
         self._settings = settings
         self._framing = Framing(context, context.request.camera, settings.purposes)
         self._framing.choose(settings)
-        self._found = self._framing.shutter() if self._framing.has_camera else None
+        self._found = self._framing.shutter() if self._framing.has_own_camera else None
 
     def __call__(self) -> Shutter:
         self._context.uses_shutter = True
@@ -38,7 +38,7 @@ class EarlyShutter:
     def _look_ahead(self) -> Shutter:
         """On a stage of its own, so that nothing is unloaded under the walk that asks."""
         request = self._context.request
-        if not any(prim.HasPayload() or prim.IsA(UsdGeom.Camera) for prim in distinct_prims(self._context.stage.usd.GetPseudoRoot())):
+        if not any(prim.HasPayload() for prim in distinct_prims(self._context.stage.usd.GetPseudoRoot())):
             return self._framing.shutter()
         with open(os.devnull, "wb") as nowhere:
             stream = Stream(nowhere)
@@ -48,8 +48,8 @@ class EarlyShutter:
                 if prim.IsA(UsdGeom.Camera):
                     framing.offer(prim)
                     break
-                if prim.IsInstance() and framing.offer_within(prim):
-                    break
+                if prim.IsInstance():
+                    framing.offer_within(prim)
             framing.choose(self._settings)
             if ahead.hidden:
                 roster = Roster(ahead, self._settings)

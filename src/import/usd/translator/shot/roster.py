@@ -14,7 +14,7 @@ from composition.traversal import Scope
 from context import Context
 from geometry.movers import is_animated
 from shading.looks import name_of
-from shot.camera_search import InstancedCameras, cameras_under
+from shot.camera_search import InstancedCameras, first_camera_under
 from shot.first_boxes import NOTHING, FirstBoxes, Points
 from shot.lamps import brightest_times, ever_has_size, is_ever_a_lamp, largest_times, may_glow
 from shot.lights import GROUP_ATTRIBUTES, group_name
@@ -109,7 +109,7 @@ class Roster:
         self._recording = None
 
     def passes(self, never_shown: Usd.Prim) -> None:
-        if not never_shown.IsA(UsdShade.NodeGraph) and (camera := next(cameras_under(never_shown), None)) and is_of_the_world(never_shown):
+        if not never_shown.IsA(UsdShade.NodeGraph) and (camera := first_camera_under(never_shown)) and is_of_the_world(never_shown):
             self._add_camera(camera.GetPath(), False)
 
     def _of_hidden_instance(self, prim: Usd.Prim) -> Contents:
