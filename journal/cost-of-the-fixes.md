@@ -49,4 +49,19 @@ The method is the same, but each turn also had a farm with a folder for its stor
 | `market` | 6.5, 6.4, 7.3 | 6.5, 7.1, 7.2 | 6.7, 6.8, 8.2 | 7.0, 7.2, 7.1 |
 
 A whole turn's median was 2.8% longer, which is within d44ac740's own range. The machine slowed from turn to turn, and d44ac740 always ran first.
-The medians of `market` with no store differ by 11%, and those of a new seed with a store by 6%. Their ranges overlap, and no cause was sought.
+The medians of `market` with no store differ by 11%, and those of a new seed with a store by 6%. Their ranges overlap, and seven turns show no such difference.
+
+## The main job at eca2c5e5
+
+The method is the same, with seven turns. Every crop was exact.
+
+| Frame, in seconds | d44ac740 | eca2c5e5 | d44ac740, with a store | eca2c5e5, with a store |
+|---|---|---|---|---|
+| Cold | 4.5 (4.4 to 4.6) | 4.4 (4.4 to 4.5) | 4.4 (4.2 to 4.8) | 4.5 (4.4 to 4.7) |
+| A new seed | 3.6 (3.5 to 3.7) | 3.6 (3.5 to 3.7) | 3.6 (3.6 to 3.9) | 3.6 (3.5 to 3.7) |
+| New lights | 2.8 (2.8 to 3.1) | 2.8 (2.7 to 2.9) | 2.9 (2.8 to 3.0) | 2.9 (2.8 to 3.0) |
+| `market` | 6.9 (6.6 to 7.5) | 6.8 (6.6 to 7.1) | 6.8 (6.5 to 7.1) | 6.8 (6.6 to 7.1) |
+
+Each is a median, with its range. A whole turn took 51.0 s for 51.2, and the same CPU time.
+
+An animated file with no lights and blinking glows is [read again to measure them](bugs/default-lights-misjudge-some-glows.md). On a busy machine, four frames of one took 17.7 s for 4.4, and a still 6.7 s for 1.4.
