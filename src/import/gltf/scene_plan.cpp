@@ -5,6 +5,7 @@
 
 #include "base/math/elementary.h"
 #include "import/gltf/extensions.h"
+#include "import/gltf/pose_fit.h"
 #include "import/gltf/unique_keys.h"
 #include "scene/scene_names.h"
 
@@ -15,8 +16,6 @@ constexpr std::string_view kInstancing = "EXT_mesh_gpu_instancing";
 constexpr uint64_t kFirstTriangleMode = 4;
 constexpr size_t kMeshesOfAPart = 512;
 constexpr size_t kInstancesOfAPart = 4096;
-// A mesh that deforms has one of each so many of the nodes' keys.
-constexpr size_t kKeysToAPose = 4;
 // A mesh with so many costs more to bake for each frame than to trace as an instance.
 constexpr uint64_t kManyPoints = 2048;
 // Of an entry in one of the planner's tables.
@@ -33,6 +32,11 @@ struct Shape {
 
   friend auto operator<=>(const Shape&, const Shape&) = default;
 };
+
+// From the origin of one pose's points to that of another's.
+Vec3f shift_between(const Pose& first, const Pose& later) {
+  return later.skin ? to_float(later.skin->origin() - first.skin->origin()) : Vec3f{};
+}
 
 class Planner {
  public:
@@ -62,7 +66,7 @@ class Planner {
   Json node_at(size_t index) const { return document_["nodes"].at(index); }
 
   const NodeTree& nodes_in(size_t pose) const {
-    return pose == 0 ? nodes_ : nodes_.later_keys()[pose * kKeysToAPose - 1];
+    return pose == 0 ? nodes_ : nodes_.later_keys()[pose - 1];
   }
 
   Shape shape_of(size_t index) {
@@ -74,7 +78,7 @@ class Planner {
     }
     if (const auto* animated = nodes_.animation().value(index, "weights"))
       shape.morph_weights = *animated;
-    for (size_t pose = 1; pose <= nodes_.later_keys().size() / kKeysToAPose; ++pose) {
+    for (size_t pose = 1; pose <= nodes_.later_keys().size(); ++pose) {
       const auto* later = nodes_in(pose).animation().value(index, "weights");
       shape.later_weights.push_back(later != nullptr ? *later : shape.morph_weights);
     }
@@ -142,6 +146,34 @@ class Planner {
     return poses;
   }
 
+  // Those of its poses at each of the nodes' keys that a mesh needs.
+  std::vector<Pose> thinned(const Json& mesh, const std::vector<Pose>& poses, bool is_rigid) {
+    PoseFit fit;
+    for (const Json& json : mesh["primitives"].elements()) {
+      if (poses.size() == 1 || is_rigid || nodes_.drifts()) break;
+      if (json["mode"].integer_or(kFirstTriangleMode) < kFirstTriangleMode) continue;
+      const PrimitiveSource source(document_, json);
+      const ImportedMaterial& material =
+          material_of(json, has_vertex_colors(source), poses[0].size);
+      std::vector<Primitive> posed;
+      std::vector<Vec3f> shifts;
+      for (const Pose& pose : poses) {
+        posed.emplace_back(source, material, pose, warnings_);
+        shifts.push_back(shift_between(poses[0], pose));
+      }
+      fit.add(posed, shifts);
+    }
+    if (!fit.is_faithful()) {
+      warnings_.unsupported(
+          Unsupported::kMotion, mesh.place(),
+          fmt::format("its course while the shutter is open is smoothed to {} poses",
+                      poses.size()));
+    }
+    std::vector<Pose> kept;
+    for (size_t pose = 0; pose < poses.size(); pose += fit.stride()) kept.push_back(poses[pose]);
+    return kept;
+  }
+
   uint64_t point_count(const Json& mesh) const {
     uint64_t count = 0;
     for (const Json& primitive : mesh["primitives"].elements()) {
@@ -167,13 +199,13 @@ class Planner {
   void add_shape(const Shape& shape, const std::vector<size_t>& users) {
     const Json mesh = document_["meshes"].at(shape.mesh);
     report_unread_extensions(document_, mesh, Unsupported::kGeometry, warnings_);
-    const std::vector<Pose> poses = poses_of(shape);
+    const bool is_rigid = !deforms(shape, users);
+    const std::vector<Pose> poses = thinned(mesh, poses_of(shape), is_rigid);
     const Pose& pose = poses[0];
     // A skinned mesh follows its joints, and not its own node.
     const auto to_world = [&](size_t node) {
       return pose.skin ? Transform::translate(pose.skin->origin()) : nodes_.keys_of(node);
     };
-    const bool is_rigid = !deforms(shape, users);
     const auto is_animated = [&](size_t node) {
       return !is_rigid || nodes_.blinks(node) || (!pose.skin && nodes_.travels(node));
     };
@@ -222,9 +254,8 @@ class Planner {
                               is_animated});
       if (nodes_.drifts() && is_animated) plan_.meshes.back().drift = keys.rate_at_start();
       for (const Pose& pose : poses.subspan(1)) {
-        const Vec3d shift = pose.skin ? pose.skin->origin() - poses[0].skin->origin() : Vec3d{};
         plan_.meshes.back().later_keys.emplace_back(Primitive(source, material, pose, warnings_),
-                                                    to_float(shift));
+                                                    shift_between(poses[0], pose));
       }
       if (plan_.meshes.size() == kMeshesOfAPart) take_(std::exchange(plan_, {}));
     }

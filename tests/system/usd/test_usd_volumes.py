@@ -41,6 +41,22 @@ class Light(VolumeTest):
         self.assert_mean(clear, 0, 0)
         self.assertAlmostEqual(clear["A"].mean(), 1 - numpy.exp(-TINT).mean(), delta=0.008)
 
+    def test_plain_smoke_has_its_display_opacity_and_colour_from_primvars_or_fields(self):
+        def filled(name, value):
+            return box((-2, -2, 1), (10, 6, 2), value, name)
+
+        def plain(*body, **fields):
+            grids = [filled(*pair) for pair in ({"density": 1.0} | fields).items()]
+            return self.picture(volume(self.folder, "slab", grids, *body))
+
+        for opacity in 0, 0.25:
+            self.assert_mean(plain(colored((0, 0, 0)), f"float[] primvars:displayOpacity = [{opacity}]"), math.exp(-opacity))
+        self.assert_mean(plain(colored((0, 0, 0)), displayOpacity=0.25), math.exp(-0.25))
+        color = 0.9, 0.5, 0.1
+        stated = self.picture(volume(self.folder, "slab", [filled("density", 1.0)], colored(color)))
+        painted = self.picture(volume(self.folder, "slab", [filled("density", 1.0), filled("displayColor", color)]))
+        self.assert_mean(painted, stated.rgb.mean(axis=(0, 1)), 0.015)
+
     def test_shadows_have_its_colour_and_are_smooth(self):
         hidden = [{"name": "/slab", "visible_to_camera": False}]
         image = self.picture(self.slab(), smoke("smoke", TINT), WALL, lights=SUN, objects=hidden, materials=MATTE, spp=4)

@@ -139,9 +139,14 @@ class Volume:
         if not self._density:
             self._context.cannot_read(self._prim, "it has neither a volume shader nor a field named density", "volumes")
             return []
-        color = self("displayColor")
-        albedo = values.lanes(PLAIN_ALBEDO) if color is None or values.is_node(color) else color.clip(0, 1)
-        return plain_terms(field(self._density), albedo)
+        density = values.multiply(field(self._density), self._displayed("displayOpacity", 1))
+        return plain_terms(density, self._displayed("displayColor", PLAIN_ALBEDO))
+
+    def _displayed(self, name: str, default: float) -> Value:
+        """A field or a primvar that plain smoke can do without."""
+        value = None if name == self._density else self(name)
+        self._lacked.discard(name)
+        return values.lanes(default) if value is None else values.clamp(value)
 
     def _grid(self, name: str) -> dict[str, Any] | None:
         context = self._context

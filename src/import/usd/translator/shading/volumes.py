@@ -45,7 +45,7 @@ class Layer:
 
 
 def plain_terms(density: Value, albedo: Value) -> list[Term]:
-    parts = zip(COEFFICIENTS, (1 - albedo, albedo), strict=False)
+    parts = zip(COEFFICIENTS, (values.linear(albedo, -values.IDENTITY, values.ONE), albedo), strict=False)
     return [(kind, values.multiply(density, share), 0.0) for kind, share in parts]
 
 
