@@ -83,6 +83,15 @@ class Releases(MaterialTest):
         for text, expected in (dome, 0.216), (dome.replace(self.NOTE, ""), 0.502):
             self.assertAlmostEqual(self.render(self.stage(square("aside", 20), text)).rgb.mean(), expected, 2)
 
+    def test_a_materials_working_space_is_only_for_the_images_that_were_in_it(self):
+        self.image("map.exr", [[(0.5, 0.3, 0.2)]])
+        as_it_is, converted = (0.5, 0.3, 0.2), (0.649, 0.275, 0.180)
+        for said, note, expected in ("", self.NOTE, as_it_is), ("lin_rec709", self.NOTE, converted), ("", "", converted), ("lin_rec709", "", as_it_is):
+            image = shader("map", "ND_image_color3", "asset file = @map.exr@" + (f' (colorSpace = "{said}")' if said else ""))
+            look = self.labelled(material("m0", "ND_surface_unlit", "color3f emission_color <- map.out", nodes=[image]))
+            look = look.replace("lin_rec709_scene", "lin_ap1_scene").replace(self.NOTE, note)
+            self.assert_row(self.emission(self.row_of(look)), [expected])
+
     def test_subsurface_has_its_stated_radius_from_5_2_on(self):
         skin = material("m0", OPEN_PBR, "float subsurface_weight = 1", "float subsurface_radius = 0.5")
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import Any
 
 import numpy.typing
-from pxr import Usd, UsdLux
+from pxr import Usd, UsdLux, UsdShade
 
 from composition.assets import locate_image
 from composition.blender import blender_export_of
@@ -31,6 +31,7 @@ File = dict[str, Any]
 Array = numpy.typing.NDArray[Any]
 
 USD_AUTO = "auto, as UsdUVTexture defines it"
+BLENDERS_WORKING_SPACE = "lin_rec709"  # As its MaterialX networks call that, whichever it is.
 WRAPS = {"black": "black", "constant": "black", "clamp": "clamp", "mirror": "mirror"}
 WRAPS_OF_THE_FILE = ("useMetadata", "file")  # USD's word, and Arnold's.
 UNREADABLE = {"space": None, "space_name": "", "wraps": "", "has_byte_colors": False, "holds_light": False}
@@ -61,6 +62,8 @@ def reads_beyond_edges(image: dict[str, Any], uvs: Any) -> bool:
 def image_space(context: Context, attribute: Usd.Attribute, file: File, stated: str, is_color: bool) -> Space:
     """`stated` is the space that the shader names. A curve of None leaves it to what the image drives."""
     own = attribute.GetColorSpace()
+    if own == BLENDERS_WORKING_SPACE and is_color and len(attribute.GetPropertyStack()) == 1:
+        own = _working_space_of_blender(attribute.GetPrim()) or own
     names = [name for name in ((own, stated) if is_color else (stated, own)) if name not in (*UNNAMED, USD_AUTO)]
     named = find_space(context, attribute.GetPrim(), names[0]) if names else None
     # Exporters say sRGB of any image of colours, so that alone does not overrule a file of light.
@@ -90,7 +93,7 @@ def _unnamed_space(context: Context, attribute: Usd.Attribute, header: dict[str,
         return curve, primaries if is_color else "rec709"
     if is_color and header["space_name"]:
         refuse_space(context, attribute.GetPrim(), header["space_name"])
-    elif is_color:
+    elif is_color and not _working_space_of_blender(attribute.GetPrim()):
         # The linear space of a whole asset is that of its numbers, and not of its images of integers.
         owner, name = inherited_space(attribute.GetPrim())
         space = find_space(context, attribute.GetPrim(), name)
@@ -99,6 +102,12 @@ def _unnamed_space(context: Context, attribute: Usd.Attribute, header: dict[str,
     if stated == USD_AUTO and not header["holds_light"]:
         return (SRGB_CURVE, "rec709") if header["has_byte_colors"] else LINEAR
     return None, "rec709"
+
+
+def _working_space_of_blender(prim: Usd.Prim) -> str:
+    """It is empty unless the prim is a shader of Blender's that has only its material's label. An image that is in that space says so."""
+    owner, name = inherited_space(prim)
+    return name if owner and owner.IsA(UsdShade.Material) and blender_export_of(prim) else ""
 
 
 def _is_blenders_light(prim: Usd.Prim) -> bool:
