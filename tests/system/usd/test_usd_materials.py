@@ -1,6 +1,7 @@
 """UsdPreviewSurface and MaterialX, in a stage's own shaders and in .mtlx files."""
 
 import numpy
+import OpenImageIO
 from usd_stages import (
     BINDS,
     BLACK,
@@ -42,6 +43,16 @@ class MaterialTest(UsdTest):
 
 
 class PreviewSurface(MaterialTest):
+    def test_an_exr_with_alpha_gives_the_picture_of_a_tiff_that_is_made_from_it(self):
+        self.image("leaf.exr", [[(0.4, 0.3, 0.1, 0.5)]])
+        self.assertTrue(OpenImageIO.ImageBuf(str(self.folder / "leaf.exr")).write(str(self.folder / "leaf.tif")))
+        inputs = "color3f emissiveColor <- map.rgb", "float opacity <- map.a"
+        looks = (material(f"m{i}", "UsdPreviewSurface", *inputs, nodes=[texture(f"leaf.{kind}")]) for i, kind in enumerate(("tif", "exr")))
+        pixels = self.render(self.row_of(*looks), lights=[], bounces=0, spp=256).rgb
+        self.assertGreater(cell(pixels, 0, 0)[0], 0.3)
+        with self.known_bug("exr-is-not-divided-by-its-alpha"):
+            numpy.testing.assert_allclose(cell(pixels, 1, 0), cell(pixels, 0, 0), atol=0.08)
+
     def test_a_normal_map_keeps_to_the_meshs_tangents_when_its_image_is_turned(self):
         self.image("n.exr", [[(0.48, 0.64, 0.6)]])
         moves = ("float rotation = 0", "float rotation = 90", "float2 scale = (-1, 1)", "float2 scale = (2, -3)")
