@@ -8,10 +8,10 @@
 
 **Cause.** Blender's exporter converts the keys of an intensity otherwise than the intensity: a sun's not at all, and a lamp's without dividing by 4π. Ferry divided all by 683.
 
-**Fix.** Where it undoes Blender's Standard lighting mode, it undoes what was done to the keys.
+**Fix.** It gives the keys the units of the intensity, in whichever lighting mode that was exported.
 
 **Test.** `GltfUnread.PointersAnimateNodesMaterialsCamerasAndLights`, which expected keys in the units of the intensity, and now has those that Blender writes.
 
-**Cost.** A later Blender that mends its exporter will need a test of its version. The keys of a lamp in the Unitless mode are still as the file has them.
+**Cost.** A later Blender that mends its exporter will need a test of its version.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** Another developer exported a keyed sun, point and spot from Blender 5.3 in each of the three modes. In the Unitless mode a lamp was still 12.6 times too bright, which is now mended too.

@@ -112,6 +112,14 @@ TEST_F(GltfUnread, PointersAnimateNodesMaterialsCamerasAndLights) {
   play("/extensions/KHR_lights_punctual/lights/0/intensity", "SCALAR", {0, 200 * 683});
   EXPECT_FLOAT_EQ(std::get<PointLight>(imported.shot.lights.at(0).source).intensity[0],
                   100 / (4 * std::numbers::pi_v<float>));
+  // In the Unitless mode and in the Raw one they are watts, whatever the intensity is.
+  for (const double spread : {4 * std::numbers::pi, 1.0}) {
+    gltf["extensions"]["KHR_lights_punctual"]["lights"][0]["intensity"] = 200 / spread;
+    play("/extensions/KHR_lights_punctual/lights/0/intensity", "SCALAR", {0, 200});
+    EXPECT_FLOAT_EQ(std::get<PointLight>(imported.shot.lights.at(0).source).intensity[0],
+                    static_cast<float>(100 / spread));
+  }
+  gltf["extensions"]["KHR_lights_punctual"]["lights"][0]["intensity"] = 200 * 683;
   gltf["extensions"]["KHR_lights_punctual"]["lights"][0]["type"] = "directional";
   play("/extensions/KHR_lights_punctual/lights/0/intensity", "SCALAR", {0, 200});
   EXPECT_FLOAT_EQ(std::get<DistantLight>(imported.shot.lights.at(0).source).irradiance[0], 100);

@@ -111,7 +111,8 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
   if (options.needs_vectors) timed.shutter = kShutterOfVectors;
   const gltf::NodeTree nodes(document, timed, warnings);
   sink.count_table(nodes.later_keys().size() * document["nodes"].size() * sizeof(Transform), path);
-  const double scale = gltf::light_scale(document, warnings);  // By the file's own numbers.
+  // By the file's own numbers.
+  const gltf::LightScale scale = gltf::light_scale(document, warnings);
   for (const auto& [pointer, value] : nodes.animation().looks()) document.replace(pointer, value);
   ImportedShot shot = gltf::import_shot(document, nodes, scale, warnings);
   sink.count_table(shot.shot.lights.size() * sizeof(Light), path);

@@ -15,6 +15,7 @@ constexpr std::string_view kLights = "KHR_lights_punctual";
 constexpr double kDegreesPerRadian = 180 / std::numbers::pi;
 constexpr double kMaxIntensity = 1e15;
 constexpr double kLumensPerWatt = 683;
+constexpr double kSphere = 4 * std::numbers::pi;
 
 // Cameras and lights look down their -z, and ignore scale.
 Vec3d forward_of(const Transform& to_world) { return normalize_or(-to_world.linear.z, {0, 0, -1}); }
@@ -71,13 +72,14 @@ bool is_from_photometric_blender(const Document& document) {
 
 // Blender keeps a lamp's power as a float, and converts it in doubles. So undoing the right
 // conversion gives a float again, and undoing another hardly ever does.
-bool was_converted_by(const Json& light, double factor) {
+bool is_power(const Json& light, double factor, double spread) {
   constexpr double kRounding = 0x1p-49;
-  const auto is_float = [](double power) {
-    return power < kMaxIntensity && abs(power - static_cast<float>(power)) <= power * kRounding;
-  };
-  const double number = clamp(light["intensity"].number_or(1), 0.0, kMaxIntensity) / factor;
-  return is_float(number) || is_float(number * 4 * std::numbers::pi);
+  const double power = clamp(light["intensity"].number_or(1), 0.0, kMaxIntensity) / factor * spread;
+  return power < kMaxIntensity && abs(power - static_cast<float>(power)) <= power * kRounding;
+}
+
+bool was_converted_by(const Json& light, double factor) {
+  return is_power(light, factor, 1) || is_power(light, factor, kSphere);
 }
 
 // A file does not say which of the exporter's lighting modes it had. Only Standard multiplies.
@@ -90,11 +92,9 @@ bool has_unconverted_lights(const Json& lights) {
   return std::ranges::all_of(all, fits_plain) && !std::ranges::all_of(all, fits_standard);
 }
 
-// Blender converts the keys of an intensity otherwise than the intensity itself: a sun's not at
-// all, and a lamp's without spreading its watts over the sphere.
-double scale_of_keys(const Json& light, double scale) {
-  if (scale == 1 || light["type"].text() == "directional") return 1;
-  return scale / (4 * std::numbers::pi);
+double scale_of(const Json& light, bool is_keyed, LightScale scale) {
+  if (!is_keyed) return scale.still;
+  return light["type"].text() == "directional" ? 1 : scale.keys_of_lamps;
 }
 
 Light read_light(const Json& json, const Transform& to_world, double scale, Warnings& warnings) {
@@ -154,21 +154,22 @@ void identify_by_nodes(std::vector<Light>& lights, const Document& document,
 
 }  // namespace
 
-double light_scale(const Document& document, Warnings& warnings) {
+LightScale light_scale(const Document& document, Warnings& warnings) {
   const Json lights = document["extensions"][kLights]["lights"];
-  if (lights.size() == 0 || !is_from_photometric_blender(document)) return 1;
+  if (lights.size() == 0 || !is_from_photometric_blender(document)) return {};
   if (has_unconverted_lights(lights)) {
     warnings.warn(lights.place(),
                   "Blender's lights are not divided by 683, since their numbers are not those of "
                   "its Standard lighting mode");
-    return 1;
+    const auto is_raw = [](const Json& light) { return is_power(light, 1, 1); };
+    return {1, std::ranges::all_of(lights.elements(), is_raw) ? 1 : 1 / kSphere};
   }
   warnings.warn(lights.place(),
                 "Blender's lights are divided by 683, to be as bright as they were");
-  return 1 / kLumensPerWatt;
+  return {1 / kLumensPerWatt, 1 / kLumensPerWatt / kSphere};
 }
 
-ImportedShot import_shot(const Document& document, const NodeTree& nodes, double scale,
+ImportedShot import_shot(const Document& document, const NodeTree& nodes, LightScale scale,
                          Warnings& warnings) {
   const Json lights = document["extensions"][kLights]["lights"];
   ImportedShot imported{.emission_may_be_ornament = true};
@@ -200,8 +201,8 @@ ImportedShot import_shot(const Document& document, const NodeTree& nodes, double
     report_unread_extensions(document, light, Unsupported::kLights, warnings);
     const bool is_keyed = nodes.animation().plays(
         fmt::format("/extensions/{}/lights/{}/intensity", kLights, reference.integer()));
-    all.back() = read_light(light, nodes.to_world(index),
-                            is_keyed ? scale_of_keys(light, scale) : scale, warnings);
+    all.back() =
+        read_light(light, nodes.to_world(index), scale_of(light, is_keyed, scale), warnings);
     carry(all.back(), nodes.keys_of(index).keys());
   }
   if (document["animations"].size() > 0) identify_by_nodes(all, document, carriers);
