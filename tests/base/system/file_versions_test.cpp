@@ -46,7 +46,9 @@ TEST(FileVersions, SoDoesANewFileThatMayHideOneThatWasRead) {
   versions.watch([&] { Stamp::of_file(first); });
   EXPECT_NO_THROW(versions.watch([&] { Stamp::of_file(second); }));
 
-  save("unread");
+  // The file system's clock may be several ticks behind.
+  const auto began = std::filesystem::file_time_type::clock::now();
+  while (std::filesystem::last_write_time(save("unread")) <= began) continue;
   std::filesystem::create_hard_link(third, folder.path() / "backup");
   EXPECT_NO_THROW(versions.watch([&] { Stamp::of_file(third); }));
 
