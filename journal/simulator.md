@@ -121,7 +121,7 @@ At 02117e51, 200 more seeds of `--restores` from 452000001 passed, and at f0544f
 
 - **451000050** was a bug in the leader: [a farm that had been replaced finished a backup](bugs/replaced-farm-finishes-a-backup.md).
 - **454000034** says that a sound farm makes no backup. The simulated operator draws a patience of 8 s to 2 min, and gave up after about 9 s. The backup had waited 5 s for an abandoned one to be given up, and 4 s for a slow store to delete
-  that. With more patience it is made 4 s later, and the seed passes. The real command waits for 30 s, so the fault seems to be the check's. The check is unchanged, and the seed still fails.
+  that. With more patience it is made 4 s later, and the seed passes. The real command waits for 30 s, so the fault seems to be the check's. The check is unchanged. Later changes have moved the seed, which now passes.
 
 ## An audit of the tests that were changed
 

@@ -114,3 +114,26 @@ Rows 13, 14 and 19, and the fuzzers' memory, stay as they were. No check showed 
 - **It was not stuck.** The busiest line had 887 s of traffic in those 891 s. It finished 104,256 paths, which is the frame's count, and started 218 again. Its progress did stand still for up to two minutes, on both builds.
 - **The draw decided.** Of 30 other frames, 5 took over 390 s. One of those also had a worker listed as slow, on both builds: `StallWatch` relieved it while it waited for texture pages. `LinkGauge` did not say that it crawled.
 - **It is as strict.** The fixed frame is heavier than the last that passed. Both show a `LinkGauge` that never acquits, and one that condemns after one slow test. Neither shows one that only ignores how long the other worker took.
+
+## A second reader's verdicts
+
+A second reader, a model that had written none of them, compared each with its former text.
+
+| Check | Was the former wrong? | Is the new one as strict? |
+|---|---|---|
+| 9 and `AWorkerWhoseLinkCrawls` | Yes: some of the frames that they drew miss the limit on a sound farm | Yes. Each has its first limit, for one frame of middling size |
+| 15 | For two streaks, whose noise reaches the limit | The rest are as at first. Those two are not held to 0.03 in each column at 64 samples, but their bias is held to a third of that |
+| 18 | Only in expecting a recovery while a straggler has no work | Yes. It also names the stragglers |
+| `damaged_blob_test` | Yes: a blob is whole without its optional sections | Yes, for required sections. It counts the cuts that open, and does not say which they are |
+| Tiny relights | Yes: one seed's reuse is up to the scheduler | Yes for the bits. Several workers that reused hits only one time in ten would mostly pass |
+| `GlassIsASheetUnlessItHasAVolume` | Yes. In `KHR_materials_volume` only transmitted light is absorbed, and this material is a metal | Yes: three exact colours, for one |
+| `PointersAnimateNodesMaterialsCamerasAndLights` | Yes. Blender's `sampled/data/keyframes.py` multiplies a lamp's watts by 683, with no 4π, and leaves a sun's, unlike its `lights.py` | Stricter: it adds a sun, and another exporter |
+| `AJobThatCannotBeDevelopedSaysWhyAndKeepsItsTiles` | It became so, since format 2 is now read | Yes. It takes the first format that is not, and asserts the same |
+
+**Chance.** Of the first five rows, only the tiny relights depend on the machine's load. They passed 12 times of 12 at a load over 100. At the measured rate, 30 misses in a row are out of reach.
+
+**Seed 454000034 of `--restores`** failed by the check's fault. In a replay, the operator gave up 4 s after the leader had dropped an abandoned backup, which it had just finished deleting.
+`ferry backup` waits for 30 s, and the check may draw as little as 8 s. Later changes have moved the seed, which now passes. Another seed can still raise that false alarm.
+
+**The new tests since 1e0a95e1** all assert something. `FramesOption` guards the result of a faster parser, and passes on the slower one, as its bug's file says.
+`FileVersions.SoDoesANewFileThatMayHideOneThatWasRead` gave the file system's clock 10 ms, and that clock was seen 11 ms behind. It never failed, but now waits for the clock itself.
