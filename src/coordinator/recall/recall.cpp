@@ -13,12 +13,14 @@ double median_of(std::vector<double> offsets) {
 }
 
 // The median of the clocks of the leader and of each failure domain, less the leader's. A domain's
-// is the median of its workers'.
+// is the median of its workers'. A silent worker has no vote, since its offset would follow a step
+// of the leader's clock.
 std::optional<double> median_clock_offset(const Membership& membership) {
   std::map<uint32_t, std::vector<double>> by_domain;
   for (const auto& [name, worker] : membership.known()) {
     const Member& member = membership[worker];
-    if (!member.is_unheard() && std::isfinite(member.clock_offset))
+    if (!member.is_unheard() && membership.seems_to_run(worker) &&
+        std::isfinite(member.clock_offset))
       by_domain[membership.domain_number(worker)].push_back(member.clock_offset);
   }
   if (by_domain.size() < 2) return std::nullopt;

@@ -92,6 +92,28 @@ class Votes(SkewTest):
         self.assertEqual(self.names()["city"], last)
 
 
+class Steps(SkewTest):
+    def test_dead_workers_do_not_vote_for_a_leader_that_steps_ahead(self):
+        def offsets():
+            return [worker["clock_offset"] for worker in self.status()["workers"] if worker["up"]]
+
+        old = self.start_farm(2).processes("worker")
+        self.set_ahead(self.farm.processes("coordinator"), 0)
+        self.await_workers(2)
+        self.push_city(1)
+        dead = [self.farm.add_worker(f"spot-{i}") for i in range(2)]
+        self.await_workers(4)
+        self.back_up()
+        for worker in dead:
+            self.farm.kill(worker)
+        self.await_workers(2)
+        with open(self.folder / "offset", "r+b") as file:
+            file.write(struct.pack("q", 3600))
+        wait_until(lambda: sum(offset < -3000 for offset in offsets()) == 2, "the others to be heard again")
+        last = self.push_on_both_sides_of_a_rollback(old + dead)
+        self.assertEqual(self.names()["city"], last)
+
+
 class Behind(SkewTest):
     def set_the_leaders_machine_back(self):
         """One of the two workers is on it, so the other is outvoted."""
