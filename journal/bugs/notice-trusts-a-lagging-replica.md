@@ -8,6 +8,6 @@
 
 **Cause.** A handover relies on the last listing, which may be an hour old.
 
-**Fix.** None yet.
+**Fix.** None is in. Having each notice wait for a listing, as a drain does, made the test pass. But nothing shows such a failover, so every SIGTERM on every farm with a store would list it and wait a second more, and a listing that outlasts the notice would protect nothing. A whole fix hands over the last copies without regard to the store, or looks for just those.
 
 **Test.** `simulator.LaggingReplica.WorkersWithNoticeDoNotRelyOnIt`, which is marked as expected to fail.

@@ -287,7 +287,11 @@ void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
 void Leader::carry_out(const pb::ApiRequest& request, const Reply& reply) {
   if (request.has_change_backup()) {
     revocations_.record();
-    return reply.catching([&] { backups_.handle(request, reply); })();
+    return reply.catching([&] {
+      if (request.change_backup().action() == pb::BackupChange::MAKE)
+        put_check_.require_the_workers_store();
+      backups_.handle(request, reply);
+    })();
   }
   api_.handle(request, Reply(lifetime_.guard([this, reply](pb::ApiResponse response) {
                 if (response.status() != pb::ApiResponse::OK)

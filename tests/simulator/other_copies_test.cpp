@@ -27,8 +27,7 @@ TEST_F(LaggingReplica, ADrainThatSpansAnElectionDoesNotRelyOnIt) {
   for (Machine* machine : farm_.remaining(Machine::Role::kCoordinator)) restart(*machine);
   ASSERT_TRUE(run_until([&] { return is_drained(worker(0)) && is_drained(worker(1)); }, 2min));
   for (int gone = 0; gone < 2; ++gone) farm_.lose(worker(0));
-  testing::known_bug("drain-across-an-election-trusts-a-replica", image_survives(),
-                     "tiles went with the drained workers");
+  EXPECT_TRUE(image_survives());
 }
 
 TEST_F(LaggingReplica, WorkersWithNoticeDoNotRelyOnIt) {
@@ -75,8 +74,13 @@ TEST_F(LeaderOnAFormerCopy, RefusesBackupsOnceItHasMissedTheWorkersPuts) {
   order(toy_scenes()[1]);
   run_for(1min);
   const pb::ApiResponse answer = back_up();
-  testing::known_bug("backup-goes-to-a-former-copy",
-                     answer.status() == pb::ApiResponse::REFUSED_FOR_NOW, answer.message());
+  EXPECT_EQ(answer.status(), pb::ApiResponse::REFUSED_FOR_NOW);
+  EXPECT_THAT(answer.message(), ::testing::HasSubstr("former copy"));
+
+  farm_.connect_to_store = nullptr;
+  restart_coordinators([] {});
+  EXPECT_EQ(back_up().message(), "");
+  EXPECT_EQ(keys_in("backups").size(), 1);
 }
 
 }  // namespace

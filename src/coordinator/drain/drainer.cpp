@@ -121,6 +121,13 @@ void Drainer::review() {
 }
 
 void Drainer::review_looks() {
+  // An earlier leader's drain waits for this one's first listing.
+  constexpr StoreCatalog::Look kAny = 1;
+  if (context_.farm.store_is_marked() && !context_.store.is_listed_since(kAny)) {
+    for (const auto& [name, worker] : membership_.known()) {
+      if (membership_[worker].record.draining()) looks_.try_emplace(worker, StoreLook{kAny});
+    }
+  }
   for (auto& [worker, look] : looks_) {
     if (look.ended_at || !context_.store.is_listed_since(look.look)) continue;
     look.ended_at = last_review_;
