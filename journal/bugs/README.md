@@ -6,6 +6,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
+- [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
+- [A worker that is sent SIGTERM trusts a store that has failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
+- [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
+- [A leader on a former copy of the store acknowledges a backup that is only there](backup-goes-to-a-former-copy.md)
 - [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
@@ -16,6 +20,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: lost data
 
+- [Drains trusted a store that had failed over to a replica a few seconds behind](drain-trusts-a-lagging-replica.md)
+- [A drain that spanned an election trusted a store that had failed over to a lagging replica](drain-across-an-election-trusts-a-replica.md)
+- [Dead workers voted for a wrong step of the leader's clock](dead-workers-vote-for-a-wrong-step.md)
+- [A dated copy lost to a forgotten change of the term that was backed up](dated-copy-loses-to-the-backups-term.md)
+- [A leader whose clock is set right keeps the serials of the wrong time](clock-set-right-in-mid-term.md)
 - [In a handover to a small disk, tiles took the room of regions](tiles-take-the-room-of-regions.md)
 - [`--supersede` cancelled the frame of another `--time`](supersede-cancels-another-time.md)
 - [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)
@@ -125,6 +134,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: wrong answers
 
+- [A stage that asks for vectors stopped the shot's own blur](vectors-of-a-stage-stop-the-shots-blur.md)
+- [A sharp scene that d44ac740 baked could no longer be blurred](stored-sharp-scene-refuses-a-shutter.md)
+- [Plain smoke ignored `displayOpacity`, and a field named `displayColor`](smoke-ignores-display-opacity.md)
+- [A glTF skin or morph blurred through five poses, however it moved](gltf-skin-blurs-through-five-poses.md)
+- [The doctor passed a standby that reached a former copy of the store](doctor-passes-a-standby-on-a-former-copy.md)
+- [Float images of a Blender that works in ACEScg had each other's spaces](blender-images-swap-their-spaces.md)
 - [A tumbling mesh light in a group lit its own surface](tumbling-light-lights-itself.md)
 - [A still with no time did not blur its shot's keys](still-does-not-blur-its-keys.md)
 - [A sequence took up a new layer that hid one on the search path](sequence-takes-up-a-new-layer.md)
@@ -135,7 +150,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [With the layer of motion, a thing of no size shows as a speck](motion-layer-shows-what-has-no-size.md)
 - [The layer `motion` changes the beauty's last bits, if the source has no shutter](motion-layer-changes-last-bits.md): `break-pictures/motion_layer_changes_the_beauty`
 - [The final of `ferry live` was of the scene that a name had meant before](live-final-is-of-an-older-scene.md)
-- [A first camera that is in an instance is passed over](instanced-camera-is-passed-over.md)
 - [glTF's glass absorbed as if its node had no scale](gltf-glass-ignores-its-scale.md)
 - [glTF's attenuation tinted the opaque and the metal parts of a material](gltf-attenuation-tints-opaque-parts.md)
 - [A ribbon of glass that glows is not white in a furnace](glowing-glass-ribbons-are-not-thin.md)
@@ -500,6 +514,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: hangs
 
+- [Save in `ferry live` hung while another program had a lock on the shot's folder](live-save-waits-for-a-locked-folder.md)
+- [`farm up` waited a minute and failed, for want of `farm.json` or with a new `ca.pem`](farm-up-waits-in-vain.md)
 - [Frames went on resting in an outage, though the workers with their pages were back](rest-outlasts-the-pages-return.md)
 - [Python waited for ever for a job's printed number, and refused farms that `ferry` takes](python-refuses-what-ferry-takes.md)
 - [A job whose damaged counts passed its order was traced for ever](damaged-counts-pass-the-order.md)
@@ -616,6 +632,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [The manual's last resort failed where etcd had a volume of its own](last-resort-needs-a-new-folder.md)
+- [A backup's hard link stopped a sequence](backup-link-stops-a-sequence.md)
+- [A coordinator that had once had the new location moved the farm back](abandoned-move-lets-a-standby-move-back.md)
 - [A glTF animation that was left out was refused as `motion`](unplayed-gltf-animation-is-refused.md)
 - [A light that is stretched at some frames cannot be moved by a shot](stretched-light-changes-its-type.md)
 - [A farm that had been replaced finished a backup that it had refused](replaced-farm-finishes-a-backup.md)
@@ -842,6 +861,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Looked into, and not bugs
 
+- [A first camera that is in an instance is passed over](instanced-camera-is-passed-over.md)
 - [A print with no checksums holds an animated camera still](print-with-no-checksums-holds.md)
 - [Blender's USD export without MaterialX has no glass](blender-glass-without-materialx.md)
 - [A farm that is down to one worker finishes jobs on one copy](lone-worker-keeps-one-copy.md)

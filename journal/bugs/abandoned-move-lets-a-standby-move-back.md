@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Three ordinary moves there and back, with two elections after each; the farm stayed where it had been moved.

@@ -14,4 +14,4 @@
 
 **Cost.** A stage with such arcs is composed again for each level of them.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Time-sampled paths of images and volumes with backslashes, in a folder and in a usdz, gave the mean brightness of those with slashes.

@@ -14,4 +14,4 @@
 
 **Cost.** A sky of integers that is truly linear must say so in its header or its attribute, since Blender's export is the same for both.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A JPEG sky and a 16-bit PNG sky from Blender 5.3, with and without MaterialX, were within 2% of Cycles.

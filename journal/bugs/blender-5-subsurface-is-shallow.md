@@ -14,4 +14,4 @@
 
 **Cost.** An export does not say which method it had. A material that uses Random Walk (Legacy) or (Skin) in 5.2 is now drawn as its file says, which is deeper than in Cycles.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A backlit slab from Blender 5.3 with a coloured radius, at 12 spp, was within 0.025 of Cycles at a scale of 0.03, and 12 to 16% darker at 0.3 (not explained).

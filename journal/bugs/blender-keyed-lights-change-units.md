@@ -15,3 +15,4 @@
 **Cost.** A later Blender that mends its exporter will need a test of its version.
 
 **Attempts to break it.** Another developer exported a keyed sun, point and spot from Blender 5.3 in each of the three modes. In the Unitless mode a lamp was still 12.6 times too bright, which is now mended too.
+An independent tester reports: BROKEN IN PART, and mended on branch leads4 (its journal file is updated): of a keyed sun, point and spot from Blender 5.3 in three lighting modes, the point and the spot were 12.6 times too bright in the Unitless mode.

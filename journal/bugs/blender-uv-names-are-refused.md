@@ -14,4 +14,4 @@
 
 **Cost.** None. An active set of another name than `UVMap` is still refused there, since it cannot be told from one that is missing.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Sets named UVMap.001, "2nd map", a:b and one in Japanese, and UVMap beside another active set, matched Cycles with and without MaterialX.

@@ -18,3 +18,4 @@ The steady clock is allowed to be slow by an eighth, so a step of under a sevent
 **Cost.** None.
 
 **Attempts to break it.** An independent tester found that [dead workers voted for a wrong step](dead-workers-vote-for-a-wrong-step.md). A wrong step that live workers outvote, and the cases of leaders that are behind, held.
+An independent tester reports: A clock set right and one stepped wrong held, but with half of the workers dead a wrong step was followed (dead-workers-vote-for-a-wrong-step).

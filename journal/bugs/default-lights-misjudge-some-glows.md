@@ -17,4 +17,4 @@ A glow is still judged frame by frame if it is enough only at some other frame: 
 
 **Cost.** A frame that would get the default lights, of a file that has such a glow, has the file read up to four more times. Any other is read once.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Dim glows that blink in USD and glTF gave the same choice of lights at every frame, and a stage whose five glows stay too dim took four times as long.

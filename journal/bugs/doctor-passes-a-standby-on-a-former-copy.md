@@ -14,4 +14,4 @@
 
 **Cost.** One small read of the store for each request to `/v1/coordinator` or `/metrics`, which waits a second for it at most.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: 60 runs on a sound farm and some during moves gave no false alarm, and /metrics took 1 s with a hung store; a standby on a real former copy was not tried.

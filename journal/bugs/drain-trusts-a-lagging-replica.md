@@ -14,4 +14,4 @@
 
 **Cost.** With a store, a drain takes one listing and one or two seconds more.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Drains with a store that was emptied, unmounted, hung or refused listings, and through an election; each ended within 6 s, and nothing went with the drained disks of the emptied store.

@@ -21,3 +21,4 @@ To ignore the clock until there is a majority would let a forgotten push win wit
 
 **Attempts to break it.** An independent tester found that [a dated copy lost to the backup's term](dated-copy-loses-to-the-backups-term.md), and that [a clock that is set right](clock-set-right-in-mid-term.md) is not followed.
 While serials were ahead, a snapshot, a handover, a removal and two rollbacks with a drain, a pause and a cancellation all held.
+An independent tester reports: Leaders ahead and behind, copies of d44ac740, snapshots, handovers, removals and two rollbacks while serials were ahead; it broke in three cases that 1e0a95e1 passed (dated-copy-loses-to-the-backups-term), and missed a clock that is set right in mid-term.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A secure farm without farm.json, with it put back, without ca.pem, without its secrets and emptied; the first exited 2 at once, and the others came up.

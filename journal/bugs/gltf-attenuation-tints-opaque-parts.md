@@ -14,4 +14,4 @@
 
 **Cost.** Two more lookups for such a material. A shot changes its metal and its glass by `metal_color` and `glass_color`, and no longer by `base_color`.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: With a transmission of 0 the attenuation changed nothing; with 0.5, and with a metalness of 0.5 too, it tinted just the glass's share.

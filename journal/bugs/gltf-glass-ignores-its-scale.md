@@ -14,4 +14,4 @@
 
 **Cost.** A mesh of absorbing glass is stored up to 32 times for each doubling of size among its copies, and is baked again if it grows. The GPU instances of one node share their mean size. It is still a tint, and not true absorption.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A mirrored scale, nested scales and a keyed scale each gave the tint of their size, and a scale of zero rendered.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: An empty file in mid-sequence rendered, sharp and blurred, and a file cut at eleven places in its header was always refused.

@@ -18,3 +18,4 @@ A camera under a point instancer, which counted if it was outside payloads, no l
 **Cost.** A shot whose own camera is in an instance needs `--camera`, or render settings that name it, if the stage has another outside instances, even a hidden one. Until an instanced camera is found, each instance takes about 6 µs more. If the only cameras outside payloads are instanced, and something moves, the search for the shutter walks the payloads ahead, as for a stage with no camera there; that was not timed.
 
 **Attempts to break it.** The first fix gave the shot to a prop, as above. Of this one, none yet by anyone but its author.
+An independent tester reports: A camera in a reference, an instance or an instanced payload ranks alike before and after the shot's own, so an instanced prop's earlier camera now takes a shot that d44ac740 left alone.

@@ -14,4 +14,4 @@
 
 **Cost.** Each frame that is read takes about 11 ms for each sample of such a primvar on a million instances.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A shot that names two groups of two different frames rendered all three frames, where 1e0a95e1 refused.

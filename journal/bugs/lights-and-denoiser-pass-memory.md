@@ -21,4 +21,4 @@ The denoiser gets what is left as the limit of its tiles, and needs 688 bytes a 
 
 In its smallest tiles the denoiser takes two to three times as long.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A 4K sky and the denoiser, in stills and sequences, were refused at 64 MB and kept within the figure that the refusal named.

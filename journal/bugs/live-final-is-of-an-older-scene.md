@@ -14,4 +14,4 @@
 
 **Cost.** A final reads the scene's index again. While the farm is away, it holds up the session for `--patience`, as that of a source file does.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Finals were sent after a name was pushed again without a needed material, pushed back, removed or shadowed by a folder, and after a baked folder was moved; each was sent or clearly refused, and the session recovered.

@@ -14,4 +14,4 @@
 
 **Cost.** One more reading and sync for each Save.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Saves with a BOM, CRLF, links, a new file, a rescue and an editor's good or broken save were never falsely refused, and 40 races of two sessions lost nothing, but Save hung while another program had a lock on the folder, which is now fixed.

@@ -35,3 +35,4 @@ A default camera may stand a little farther back if an instance deforms.
 **Cost.** A sharp frame with vectors has the noise of one without. A push of a glTF file that has no camera reads every mesh if the layer is asked for.
 
 **Attempts to break it.** An independent tester reported of an earlier, partial fix that seven kinds of moving or growing light kept their mean brightness. Of this one, none yet by anyone but its author.
+An independent tester reports: Compared vectors with 1e0a95e1's for 64 USD and 18 glTF things that turn, deform, nest or are instanced, and some on a farm; all kept their bits and only small curves got other vectors, but a scene of d44ac740 and a stage with a motion RenderVar lost their blur, which is now fixed.

@@ -15,4 +15,4 @@ which has the workers denoise it through the API that `ferry wait --denoise` use
 
 **Cost.** The page repeats the client's rules for a block's size and for the exposure. It asks four workers at a time, so a large frame takes longer than with the command.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Both downloads were tried with 1x1, a crop, overscan, halves, 134 channels at 3840 wide, a refined job, a store-only job, an artist's token, and a killed or stopped worker; all opened and matched ferry wait, the denoised layer of several blocks within 0.2% on average.

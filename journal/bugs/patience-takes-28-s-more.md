@@ -15,4 +15,4 @@ A POST keeps the 28 s, and the option's help now says so. To cut one short would
 
 **Cost.** A command with a short patience now exits 75 on a leader that is only slow to answer a question.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A patience of 0 to 10 s with a sound farm, a frozen worker, leader and etcd; sound commands ended well, and the others exited 75 within 2 s of it.

@@ -14,4 +14,4 @@
 
 **Cost.** Such a texture's header is read once more.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: An HDR and a UDIM set of EXRs stayed linear, a 16-bit PNG took the gamma, and missing files rendered once allowed.

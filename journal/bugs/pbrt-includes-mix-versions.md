@@ -14,4 +14,4 @@
 
 **Cost.** One more `open` and a table's entry for each text file. A save of one that has been read ends the import with exit 2.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Repeated, linked, gzipped, empty and 30,000 includes still render as before, though no swap in mid-read was tried.

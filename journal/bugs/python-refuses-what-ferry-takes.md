@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Nine spellings of a farm and nine of a job's number were tried; Python took the farms that ferry takes, and nothing hung.

@@ -14,4 +14,4 @@
 
 **Cost.** Once a name is gone, or if one file was submitted with several options, those images go only by the scene's id. The removal's message gives that command.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Removals with --images of pushed, submitted, removed and sequence names; they took no image that they should spare, and named the command for the rest.

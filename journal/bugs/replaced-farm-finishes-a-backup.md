@@ -18,4 +18,4 @@ A put that was sent before the claim may still land after it. The new farm then 
 
 **Cost.** Two more listings of one small folder for each backup. One that cannot list the claims five times is given up, and exits 75.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A real farm was frozen in mid-backup, restored elsewhere, thawed and restarted, and made no backup until its claim was deleted; ten backups on S3 with the leader killed in six all held.

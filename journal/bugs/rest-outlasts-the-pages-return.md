@@ -14,4 +14,4 @@
 
 **Cost.** Each return of a worker lets the resting jobs be in the way again, for 5 s at first. Pages that come in another way, as by a push, still wait for the rest's end.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A worker without the pages came and went twice in an outage, and then those with them returned 10 s apart; the frames ended, and the one compared was exact.

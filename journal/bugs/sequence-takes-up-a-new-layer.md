@@ -14,4 +14,4 @@
 
 **Cost.** A cache that is still being written stops a sequence, if its files have one name in a folder for each frame. Files with a number in their names do not. A file server's wrong clock can hide such a save, or have one just before the start refused.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Sequences with clips, volumes and images of one name in a folder for each frame rendered, plain and in a usdz, but a chmod or a hard link in mid-sequence stopped them, which is now fixed unless their folder changes too.

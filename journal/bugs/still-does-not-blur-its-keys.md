@@ -14,4 +14,4 @@
 
 **Cost.** Such stills change, as do the views of `ferry live`.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Five shots, with keyed shutters, seeds and negative frames, gave stills equal to the frame of their first key.

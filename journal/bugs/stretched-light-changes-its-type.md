@@ -15,4 +15,4 @@ A stretched disk also states its `axis`, since a cone that a shot gave it pointe
 
 **Cost.** None. The keys are not stored.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Stretched and mirrored disks that move took a shot's radius, center and look_at, and spheres its radius, with the same brightness at round and stretched frames.

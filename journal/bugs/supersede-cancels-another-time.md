@@ -14,4 +14,5 @@
 
 **Cost.** Such a job of an earlier release is not superseded.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: Times 1, 1.0, 1.5, -0 and 0 with a keyed shot; only 1 was superseded, by 1.0.
+An independent tester reports: Tries at times 1, 1.0, 1.5, 50, 0 and none, also with a shot file's name of 245 bytes, cancelled only the try of the same time.

@@ -18,4 +18,4 @@ And such a worker [loses the regions that overdraw its reserve](replaced-disk-is
 
 **Cost.** On a disk that is nearly too small, some tiles go about a second after the blobs and not beside them. Tiles that an heir took for an earlier notice still keep their room.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: An heir with 26 MB to spare, with blobs damaged or deleted on all the leavers, and with a third worker dead; no tile or region was lost.

@@ -14,4 +14,4 @@
 
 **Cost.** What lies that near the plane of such a light loses the grazing light of it.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A faster tumble, and one under a mirrored, uneven scale, before a wall, had the same mean in a group and out of it.

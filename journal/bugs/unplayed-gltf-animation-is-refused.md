@@ -14,4 +14,4 @@
 
 **Cost.** The targets of each later animation are parsed twice.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester reports: A STEP that clashes by a pointer was left out with no refusal, and was refused once --animation chose it.
