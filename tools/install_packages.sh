@@ -52,7 +52,10 @@ for package in "${missing[@]}"; do
   case $package in
     etcd-server | munge | prometheus | slurmctld | slurmd)
       service=${package%-server}
-      as_root /usr/sbin/invoke-rc.d --quiet "$service" stop || true  # It fails with no init.
+      # With no init it was not started, and `stop` would kill whatever else runs that program.
+      if as_root /usr/sbin/invoke-rc.d --quiet "$service" status >/dev/null; then
+        as_root /usr/sbin/invoke-rc.d --quiet "$service" stop || true
+      fi
       as_root /usr/sbin/update-rc.d "$service" disable
       ;;
   esac

@@ -481,6 +481,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: crashes
 
+- [Installing the packages in a chroot killed the machine's other etcd processes](install-kills-other-etcds.md)
 - [A pattern that crashes USD was blamed on a damaged layer](pattern-crashes-usd.md)
 - [A peer's split samples could stop a keeper](split-samples-pass-the-range.md)
 - [A job's damaged counts could stop each leader in turn](short-counts-stop-every-leader.md)
