@@ -26,7 +26,7 @@ struct Contestant {
       : tracer(frame, folder, regions, pages, merging) {}
 
   std::vector<Sum> trace(const Frame& frame, const PixelRect& rect) {
-    TileSums tile(rect, frame.film.channel_count());
+    TileSums tile(rect, frame.film);
     const double start = cpu_seconds_used();
     tracer.add_samples(0, frame.shot.samples, tile);
     seconds += cpu_seconds_used() - start;

@@ -35,7 +35,7 @@ class Bench {
     double paths = 0;
     for (uint32_t tile = 0, heat = 0; tile < tiles_; ++tile) {
       const PixelRect rect = grid.rect(scramble(tile + 1) % grid.count());
-      std::vector<TileSums> sums(2, {rect, frame->film.channel_count()});
+      std::vector<TileSums> sums(2, {rect, frame->film});
       const auto count = static_cast<uint32_t>(rect.area() * shot.samples);
       for (uint32_t first = 0; first < count; first += kPathsInAHeat, ++heat) {
         const PathRange range{rect, 0, shot.samples, first, min(kPathsInAHeat, count - first)};

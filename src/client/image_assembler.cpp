@@ -8,7 +8,6 @@
 #include "client/side_by_side.h"
 #include "protocol/terms.h"
 #include "protocol/wire/tile_pixels.h"
-#include "render/film/cryptomatte.h"
 #include "render/image/allowed_attribute.h"
 #include "render/image/exr.h"
 #include "shading/shot/shot_json.h"
@@ -43,9 +42,10 @@ pb::ApiResponse ask_for_first_band(FarmClient& farm, uint32_t job) {
 }
 
 // A job keeps its scene's index, even if the scene is removed or is of another version.
-void try_adding_manifest(FarmClient& farm, const pb::JobInfo& job, Image& image) {
+void try_adding_manifest(FarmClient& farm, const pb::JobInfo& job, const FilmParts& parts,
+                         Image& image) {
   try {
-    add_cryptomatte_manifest(object_names_in(FarmBlobSource::read_one(farm, job.index())), image);
+    parts.list_objects(object_names_in(FarmBlobSource::read_one(farm, job.index())), image);
   } catch (const BadInput&) {
     // A viewer may read no blob.
     image.attributes.merge(
@@ -53,10 +53,10 @@ void try_adding_manifest(FarmClient& farm, const pb::JobInfo& job, Image& image)
   }
 }
 
-void add_manifest(FarmClient& farm, const pb::JobInfo& job, Image& image) {
+void add_manifest(FarmClient& farm, const pb::JobInfo& job, const FilmParts& parts, Image& image) {
   for (;;) {
     try {
-      return try_adding_manifest(farm, job, image);
+      return try_adding_manifest(farm, job, parts, image);
     } catch (const RefusedForNow& refusal) {
       if (farm.options().patience) throw;
       farm.options().on_trouble(fmt::format("waiting for the objects' names: {}", refusal.what()));
@@ -76,7 +76,8 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
       image_(image_header(shot_, blob_id(job.scene()))),
       samples_(tiles_.count()) {
   FERRY_ASSERT(outputs.keeps_image || outputs.viewer == nullptr);
-  if (shot_.aovs.cryptomatte && outputs.has_manifest) add_manifest(farm, job, image_);
+  if (const FilmParts parts(shot_); parts.lists_objects() && outputs.has_manifest)
+    add_manifest(farm, job, parts, image_);
   add_allowed_attribute(job.allowed(), image_);
   if (outputs.is_denoised) image_.add_denoised_layer();
   if (outputs.keeps_image) image_.allocate();

@@ -3,7 +3,7 @@
 #include <bit>
 
 #include "base/math/math.h"
-#include "render/film/mattes.h"
+#include "render/film/film_part.h"
 
 // The order in which a frame's samples are traced, on which the leader and all workers agree.
 namespace ferry {
@@ -12,7 +12,7 @@ namespace ferry {
 // every 32 samples. The steps are the same for every tile and every worker, so whoever traces a
 // tile again passes through the same counts.
 constexpr uint32_t unit_end(uint32_t first, uint32_t samples) {
-  constexpr uint32_t kRound = Mattes::kSamplesInARound;
+  constexpr uint32_t kRound = kSamplesInARound;
   if (first >= kRound) return min((first / kRound + 1) * kRound, samples);
   return min(first == 0 ? 1 : max(4U, std::bit_ceil(first + 1)), samples);
 }

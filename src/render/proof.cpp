@@ -15,14 +15,6 @@ std::string layer_of(const std::string& channel) {
   return channel == "A" ? "alpha" : "beauty";
 }
 
-Rgb colour_of(NameId object) {
-  const auto channel = [&](int shift) {
-    const float lightness = 0.2f + static_cast<float>(object >> shift & 0xff) * (0.8f / 0xff);
-    return lightness * lightness;
-  };
-  return {channel(0), channel(8), channel(16)};
-}
-
 uint16_t upper_half(float value) {
   return static_cast<uint16_t>((std::bit_cast<uint32_t>(value) + 0x8000) >> 16);
 }
@@ -36,12 +28,12 @@ std::vector<std::string> layers_of(const Shot& shot) {
     const std::string layer = layer_of(channel.name);
     if (layers.empty() || layers.back() != layer) layers.push_back(layer);
   }
-  if (layout.has_mattes()) layers.emplace_back("cryptomatte");
+  std::ranges::move(layout.parts().layers(), std::back_inserter(layers));
   return layers;
 }
 
 PreviewEncoder::PreviewEncoder(const Shot& shot, const std::string& layer, uint32_t step)
-    : layout_(shot), step_(step) {
+    : layout_(shot), layer_(layer), step_(step) {
   if (const auto layers = layers_of(shot); std::ranges::count(layers, layer) == 0)
     throw BadInput("the shot has no such layer; it has {}", fmt::join(layers, ", "));
   if (!std::has_single_bit(step) || step > kMostStep)
@@ -55,8 +47,9 @@ PreviewEncoder::PreviewEncoder(const Shot& shot, const std::string& layer, uint3
 }
 
 std::vector<uint16_t> PreviewEncoder::print(const TileSums& tile, uint32_t samples) const {
-  const std::vector<Rgb> colours =
-      channels_.empty() ? object_colours(tile, samples) : means(tile, samples);
+  const std::vector<Rgb> colours = channels_.empty()
+                                       ? tile.parts().proof(layer_, {tile.rect(), step_}, samples)
+                                       : means(tile, samples);
   std::vector<uint16_t> values;
   values.reserve(3 * colours.size());
   for (const Rgb& colour : colours) {
@@ -84,19 +77,6 @@ std::vector<Rgb> PreviewEncoder::means(const TileSums& tile, uint32_t samples) c
     }
     layout_.develop(total.data(), samples * static_cast<uint32_t>(square.area()), values);
     colours[place] = to_rec709({value(0), value(1), value(2)}, color_space_);
-  }
-  return colours;
-}
-
-std::vector<Rgb> PreviewEncoder::object_colours(const TileSums& tile, uint32_t samples) const {
-  const PixelRect& rect = tile.rect();
-  const TileGrid squares(rect, step_);
-  std::vector<Rgb> colours(squares.count());
-  for (const Mattes::Cover& cover : tile.mattes().ranked()) {
-    const uint32_t place =
-        (cover.pixel.y - rect.y0) / step_ * squares.columns() + (cover.pixel.x - rect.x0) / step_;
-    const auto all = static_cast<float>(samples * squares.rect(place).area());
-    colours[place] += colour_of(cover.object) * (static_cast<float>(cover.samples) / all);
   }
   return colours;
 }

@@ -11,7 +11,7 @@ std::vector<std::string> layers_of(const Shot& shot);
 // Makes proofs. A proof is one layer of a tile, small enough to send to everyone who is watching:
 // the mean of each square of `step` pixels a side, in rows, as three linear values. Each value is
 // the upper half of a float, so it has a float's range and is within 0.4%. A layer with one channel
-// repeats it, one with two has a third of zero, and a Cryptomatte has a colour for each object.
+// repeats it, and one with two has a third of zero. A part of the film draws its own layers.
 // Colours are in Rec. 709, whatever space the shot is rendered in.
 class PreviewEncoder {
  public:
@@ -25,10 +25,10 @@ class PreviewEncoder {
 
  private:
   std::vector<Rgb> means(const TileSums& tile, uint32_t samples) const;
-  std::vector<Rgb> object_colours(const TileSums& tile, uint32_t samples) const;
 
   FilmLayout layout_;
-  std::vector<size_t> channels_;  // Places among the layout's channels. A Cryptomatte has none.
+  std::string layer_;
+  std::vector<size_t> channels_;  // Places among the layout's channels. A part's layer has none.
   uint32_t step_;
   ColorSpace color_space_ = ColorSpace::kRec709;  // Of the layer, if it is a colour.
 };

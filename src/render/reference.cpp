@@ -12,7 +12,6 @@
 #include "base/system/activity.h"
 #include "base/system/resources.h"
 #include "base/units.h"
-#include "render/film/cryptomatte.h"
 #include "render/film/tile_grid.h"
 #include "render/image/allowed_attribute.h"
 #include "render/image/exr.h"
@@ -197,7 +196,7 @@ void Reference::make_caches(const Frame& frame) {
 ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
   const Shot& shot = frame.shot;
   ReferenceResult result{blank_image(shot, frame.scene->id())};
-  if (frame.film.has_mattes()) add_cryptomatte_manifest(frame.scene->names().objects, result.image);
+  frame.film.parts().list_objects(frame.scene->names().objects, result.image);
   add_allowed_attribute(allowed_in(frame.scene->allowed(), frame.shot.lacks_motion), result.image);
   if (!regions_) make_caches(frame);
 
@@ -217,7 +216,7 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
       [&](uint32_t) {
         sample_this_thread();
         const ScopedActivity doing(Activity::kTracing);
-        TileSums tile(grid.rect(next_tile++), frame.film.channel_count());
+        TileSums tile(grid.rect(next_tile++), frame.film);
         tracers.local().add_samples(0, shot.samples, tile);
         develop(frame.film, tile, shot.samples, result.image);
         const uint64_t done = paths_done += tile.rect().area() * shot.samples;
@@ -237,8 +236,9 @@ std::vector<Image> Reference::render_crops(const Frame& frame, std::span<const P
                                            const std::function<void(double)>& on_progress) {
   const Shot& shot = frame.shot;
   const Image header = image_header(shot, frame.scene->id());
-  // What a matte forgets depends on the order of its samples, so those stay together.
-  const uint32_t run = frame.film.has_mattes() ? shot.samples : min(shot.samples, kPathsPerRun);
+  // What a part forgets depends on the order of its samples, so those stay together.
+  const uint32_t run =
+      frame.film.parts().forgets() ? shot.samples : min(shot.samples, kPathsPerRun);
   const uint32_t runs_in_a_tile = divide_up(shot.samples, run);
   std::vector<Image> images;
   std::deque<TileOfACrop> tiles;
@@ -259,7 +259,7 @@ std::vector<Image> Reference::render_crops(const Frame& frame, std::span<const P
         const size_t number = next_run++;
         TileOfACrop& tile = tiles[number / runs_in_a_tile];
         const uint32_t first = number % runs_in_a_tile * run;
-        TileSums sums(tile.rect, frame.film.channel_count());
+        TileSums sums(tile.rect, frame.film);
         LocalTracer(frame, blobs_, *regions_, *pages_)
             .add_samples(first, min(first + run, shot.samples), sums);
         if (tile.is_finished_by(sums)) develop(frame.film, sums, shot.samples, images[tile.image]);

@@ -25,7 +25,7 @@ uint64_t ReferenceFilm::rays() {
   const uint64_t before = tracer_.counts().rays;
   const TileGrid tiles = film_tiles(frame_.shot.window());
   for (uint32_t tile = 0; tile < tiles.count(); ++tile) {
-    TileSums sums(tiles.rect(tile), frame_.film.channel_count());
+    TileSums sums(tiles.rect(tile), frame_.film);
     tracer_.add_samples(0, frame_.shot.samples, sums);
   }
   return rays_.emplace(tracer_.counts().rays - before);

@@ -28,54 +28,33 @@ void put_sum(Bytes& out, Sum sum) {
   put(out, (magnitude >> 8 * skipped) << 8 | head, 1 + end - skipped);
 }
 
-void put_mattes(Bytes& out, const Mattes& mattes) {
-  const std::vector<Mattes::Cover> covers = mattes.ranked();
-  put_varints<1>(out, {static_cast<uint32_t>(covers.size())});
-  for (const Mattes::Cover& cover : covers) {
-    put(out, cover.pixel);
-    put(out, cover.object);
-    put_varints<1>(out, {cover.samples});
-  }
-}
-
 void put_tile(Bytes& out, const TileSums& tile) {
   for (const Sum sum : tile.sums()) put_sum(out, sum);
-  put_mattes(out, tile.mattes());
+  tile.parts().write(out);
 }
 
-void ByteReader::add_mattes(TileSums& tile) {
-  const PixelRect& rect = tile.rect();
-  for (uint32_t covers = get_varint(); covers > 0; --covers) {
-    const Mattes::Cover cover{get<Pixel>(), get<NameId>(), get_varint()};
-    const auto [x, y] = cover.pixel;
-    if (x < rect.x0 || x >= rect.x1 || y < rect.y0 || y >= rect.y1)
-      throw BadInput("a matte lies outside its tile");
-    tile.mattes().add(cover);
-  }
+void add_tile(ByteReader& reader, TileSums& tile) {
+  for (Sum& sum : tile.sums()) add_sum(reader, sum);
+  tile.parts().read(reader, tile.rect());
 }
 
-void ByteReader::add_tile(TileSums& tile) {
-  for (Sum& sum : tile.sums()) add_sum_to(sum);
-  add_mattes(tile);
-}
-
-Sum ByteReader::get_sum() {
-  const auto head = get<uint8_t>();
+Sum get_sum(ByteReader& reader) {
+  const auto head = reader.get<uint8_t>();
   const int skipped = head >> 4 & kMaxSkipped;
   const int size = head & 15;
   if (skipped + size > kMaxMagnitudeBytes) throw BadInput("a sum is out of range");
   // A copy of a constant size is one load, where any other is a call and a stall.
-  const Magnitude bytes = rest_.size() >= sizeof(Magnitude)
-                              ? ByteReader(rest_).get<Magnitude>()
-                              : ByteReader(rest_).get<Magnitude>(size);
-  take(size);
+  const Magnitude bytes = reader.rest().size() >= sizeof(Magnitude)
+                              ? ByteReader(reader).get<Magnitude>()
+                              : ByteReader(reader).get<Magnitude>(size);
+  reader.take(size);
   const auto magnitude =
       static_cast<Sum>((bytes & ((Magnitude{1} << 8 * size) - 1)) << 8 * skipped);
   return (head & kNegative) != 0 ? -magnitude : magnitude;
 }
 
-void ByteReader::add_sum_to(Sum& total) {
-  const Sum sum = total + get_sum();
+void add_sum(ByteReader& reader, Sum& total) {
+  const Sum sum = total + get_sum(reader);
   require_in_range(sum);
   total = sum;
 }

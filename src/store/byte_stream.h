@@ -1,79 +1,22 @@
 #pragma once
 
-#include <cstring>
-
-#include "base/bytes.h"
-#include "base/error.h"
+#include "base/byte_reader.h"
 #include "render/film/film.h"
 
-// Records laid end to end, without alignment: the encoding of rays, results and tile states.
+// The encoding of sums, in results and in tile states. Readers throw BadInput on malformed bytes.
 namespace ferry {
-
-template <PlainData T>
-void put(Bytes& out, const T& record, size_t size = sizeof(T)) {
-  out.resize(out.size() + size);
-  std::memcpy(out.data() + out.size() - size, &record, size);
-}
-
-// Seven bits a byte, the lowest first; the eighth says that more follow.
-template <size_t kCount>
-void put_varints(Bytes& out, const std::array<uint32_t, kCount>& numbers) {
-  std::array<uint8_t, 5 * kCount> bytes;
-  size_t size = 0;
-  for (uint32_t number : numbers) {
-    for (; number >= 0x80; number >>= 7) bytes[size++] = static_cast<uint8_t>(number | 0x80);
-    bytes[size++] = static_cast<uint8_t>(number);
-  }
-  append(out, {bytes.data(), size});
-}
 
 // One byte for the sign and the span of bytes that are not zero, then those bytes.
 void put_sum(Bytes& out, Sum sum);
 // Throws BadInput unless `put_sum` can write it.
 void require_in_range(Sum sum);
+Sum get_sum(ByteReader& reader);
+// Throws BadInput, and leaves the total alone, if it would become too big to be written.
+void add_sum(ByteReader& reader, Sum& total);
 
-void put_mattes(Bytes& out, const Mattes& mattes);
-// Writes a tile's sums, and then its mattes.
+// Writes a tile's sums, and then its parts.
 void put_tile(Bytes& out, const TileSums& tile);
-
-// Throws BadInput rather than read past the end.
-class ByteReader {
- public:
-  explicit ByteReader(ByteView bytes) : rest_(bytes) {}
-
-  bool empty() const { return rest_.empty(); }
-  ByteView rest() const { return rest_; }
-
-  ByteView take(size_t size) {
-    if (size > rest_.size()) throw BadInput("a record is cut short");
-    const ByteView taken = rest_.first(size);
-    rest_ = rest_.subspan(size);
-    return taken;
-  }
-  template <PlainData T>
-  T get(size_t size = sizeof(T)) {
-    T record{};
-    std::memcpy(static_cast<void*>(&record), take(size).data(), size);
-    return record;
-  }
-  uint32_t get_varint() {
-    uint32_t number = 0;
-    for (int shift = 0; shift < 32; shift += 7) {
-      const auto byte = get<uint8_t>();
-      number |= (byte & 0x7fU) << shift;
-      if (byte < 0x80) return number;
-    }
-    throw BadInput("a number is too long");
-  }
-  Sum get_sum();
-  // These two add what they read to `tile`.
-  void add_mattes(TileSums& tile);
-  void add_tile(TileSums& tile);
-  // Throws BadInput, and leaves the total alone, if it would become too big to be written.
-  void add_sum_to(Sum& total);
-
- private:
-  ByteView rest_;
-};
+// Adds what `put_tile` wrote to a tile of the same rectangle and layout.
+void add_tile(ByteReader& reader, TileSums& tile);
 
 }  // namespace ferry

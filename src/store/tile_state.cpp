@@ -47,7 +47,7 @@ void add_tile_state(ByteView state, TileSums& sums) {
   reader.take(sizeof(TileStateName));
   if (reader.get<uint8_t>() != kFormatFollows || reader.get<uint8_t>() != FilmLayout::kFormat)
     throw BadInput("a tile's state is from another version of Ferry");
-  reader.add_tile(sums);
+  add_tile(reader, sums);
   if (reader.rest().size() != kChecksumBytes) throw BadInput("a tile's state has the wrong size");
 }
 

@@ -11,7 +11,10 @@ namespace {
 
 enum Kind : uint32_t { kTileState, kRuns, kPart, kKinds };
 
-TileSums small_tile() { return {{0, 0, 3, 2}, FilmLayout(Shot{}).channel_count()}; }
+// This shot asks for every part of the film.
+const Shot kFuzzedShot{.width = 3, .height = 2, .aovs = {.cryptomatte = true}};
+
+TileSums small_tile() { return {kFuzzedShot.window(), FilmLayout(kFuzzedShot)}; }
 
 // It is added to itself, as a keeper adds a unit to a state.
 void read_tile_state(ByteView body) {
@@ -22,8 +25,11 @@ void read_tile_state(ByteView body) {
   add_tile_state(state, sums);
   add_tile_state(state, sums);
   encode_tile_state({}, sums);
-  std::array<float, FilmLayout::kMaxChannels> pixel{};
-  FilmLayout(Shot{}).develop(sums.sums().data(), 1, pixel);
+  static const FilmLayout layout(kFuzzedShot);
+  static Image image = blank_image(kFuzzedShot, {});
+  develop(layout, sums, 1, image);
+  for (const std::string& layer : sums.parts().layers())
+    sums.parts().proof(layer, {sums.rect(), 2}, 1);
 }
 
 // The inbox measures what a tracer will read, so the two must agree.
@@ -74,7 +80,7 @@ void attempt(ByteView input) {
 Bytes sound_tile_state() {
   TileSums sums = small_tile();
   FilmLayout(Shot{}).add_light({{1, -2, 1e20f}}, sums.at({1, 1}));
-  sums.mattes().add({{1, 1}, 7, 1});
+  sums.parts().add_hit({1, 1}, {.depth = 2, .object = 7});
   Bytes state = encode_tile_state({1, 2, 3}, sums);
   state.resize(state.size() - sizeof(uint64_t));
   return state;
@@ -93,7 +99,8 @@ Bytes sound_runs() {
                    Hit{.distance = 1, .site = 6, .kind = Hit::Kind::kPrimitive},
                    Cursor{.site = 7, .own_instance = 8}, {&instance, errands});
   RayRecord::write(rays, ShadowRay{}, Cursor{9}, {nullptr, errands});
-  ResultMerger merger(Shot{});
+  ResultMerger merger(kFuzzedShot);
+  merger.add_first_hit({1, 1}, {.depth = 2, .object = 7});
   merger.add_light({1, 1}, {{1, 2, 3}});
   Bytes results;
   merger.take(results);

@@ -140,7 +140,7 @@ void Specimen::trace() const {
   RegionCache regions(*frame.scene, blobs, kCacheBytes);
   const ResealedPages resealed(blobs, *frame.scene);
   PageCache pages(kCacheBytes);
-  TileSums film(small.window(), FilmLayout(small).channel_count());
+  TileSums film(small.window(), FilmLayout(small));
   LocalTracer(frame, resealed, regions, pages).add_samples(small.samples - 1, small.samples, film);
 
   RegionCache roomy(*frame.scene, blobs, kRoomyCacheBytes);

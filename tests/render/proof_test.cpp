@@ -26,7 +26,7 @@ std::vector<float> proof_of(const TileSums& tile, const std::string& layer, uint
 class ProofTest : public testing::Test {
  protected:
   const FilmLayout layout{shot_with_everything()};
-  TileSums tile{kRagged, layout.channel_count()};
+  TileSums tile{kRagged, layout};
 };
 
 TEST_F(ProofTest, OffersTheLayersThatTheShotHas) {
@@ -54,8 +54,8 @@ TEST_F(ProofTest, DepthIsOfTheSamplesThatHitAndKeepsAFloatsRange) {
 
 TEST_F(ProofTest, AnObjectsColourIsWeighedByItsCover) {
   constexpr NameId kWhite = 0xffffff;
-  tile.mattes().add({{41, 8}, kWhite, 2});
-  tile.mattes().add({{42, 9}, kWhite, 2});
+  for (const Pixel pixel : {Pixel{41, 8}, {42, 9}, {41, 8}, {42, 9}})
+    tile.parts().add_hit(pixel, {.object = kWhite});
   EXPECT_THAT(proof_of(tile, "cryptomatte", 2), ElementsAre(0.25f, 0.25f, 0.25f, 0.5f, 0.5f, 0.5f));
 }
 

@@ -23,7 +23,7 @@ TEST(ByteStream, EverySumThatAPixelCanHaveComesBack) {
   Bytes stream;
   for (const Sum sum : sums) put_sum(stream, sum);
   ByteReader reader(stream);
-  for (const Sum sum : sums) ASSERT_TRUE(reader.get_sum() == sum);
+  for (const Sum sum : sums) ASSERT_TRUE(get_sum(reader) == sum);
   EXPECT_TRUE(reader.empty());
 }
 
@@ -35,8 +35,10 @@ TEST(ByteStream, ZeroBytesAtEitherEndOfASumCostNothing) {
 }
 
 TEST(ByteStream, RefusesASumThatIsCutShortOrTooBig) {
-  EXPECT_THROW(ByteReader(Bytes{2, 1}).get_sum(), BadInput);
-  EXPECT_THROW(ByteReader(Bytes(20, 0x1f)).get_sum(), BadInput);
+  for (const Bytes& stream : {Bytes{2, 1}, Bytes(20, 0x1f)}) {
+    ByteReader reader(stream);
+    EXPECT_THROW(get_sum(reader), BadInput);
+  }
 }
 
 TEST(ByteStream, RefusesATotalThatCouldNotBeWritten) {
@@ -44,9 +46,11 @@ TEST(ByteStream, RefusesATotalThatCouldNotBeWritten) {
   for (const Sum sum : {kHuge, -kHuge}) {
     Bytes stream;
     put_sum(stream, sum);
+    put_sum(stream, sum);
+    ByteReader reader(stream);
     Sum total = 0;
-    ByteReader(stream).add_sum_to(total);
-    EXPECT_THROW(ByteReader(stream).add_sum_to(total), BadInput);
+    add_sum(reader, total);
+    EXPECT_THROW(add_sum(reader, total), BadInput);
     EXPECT_TRUE(total == sum);
   }
 }

@@ -82,9 +82,7 @@ struct WorkerParts {
   }
 
   const LoadedJob& job() const { return *loader.ready(kJobNumber); }
-  TileSums blank_sums(const Piece& piece) const {
-    return {piece.rect(shot), job().frame->film.channel_count()};
-  }
+  TileSums blank_sums(const Piece& piece) const { return {piece.rect(shot), job().frame->film}; }
 
   // It needs the first page of a texture.
   ParkedHit parked_hit(uint32_t attempt) const {

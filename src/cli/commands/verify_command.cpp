@@ -86,7 +86,7 @@ Image fetch_tile(FarmClient& farm, const pb::JobInfo& job, const Shot& shot, uin
   if (!name || name->tile != tile) throw RefusedForNow("tile {} did not arrive whole", tile);
 
   const FilmLayout layout(shot);
-  TileSums sums(film_tiles(shot.window()).rect(tile), layout.channel_count());
+  TileSums sums(film_tiles(shot.window()).rect(tile), layout);
   add_tile_state(state, sums);
   Image image = image_header(shot, blob_id(job.scene())).blank(sums.rect());
   develop(layout, sums, name->samples, image);

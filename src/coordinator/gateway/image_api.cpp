@@ -1,6 +1,5 @@
 #include "coordinator/gateway/image_api.h"
 
-#include "render/film/cryptomatte.h"
 #include "render/image/allowed_attribute.h"
 #include "render/image/exr.h"
 #include "render/proof.h"
@@ -97,7 +96,7 @@ struct ImageApi::Band {
     if (image.channels.empty()) image = image_header(shot, scene).blank(rect);
     for (const std::string& state : response.states()) {
       const TileStateName name = name_of_tile_state(bytes_of(state));
-      TileSums sums(tiles.rect(name.tile), layout.channel_count());
+      TileSums sums(tiles.rect(name.tile), layout);
       add_tile_state(bytes_of(state), sums);
       if (sums.rect().height() == rect.height()) {
         develop(layout, sums, name.samples, image);
@@ -111,7 +110,7 @@ struct ImageApi::Band {
   }
 
   std::string encode() {
-    if (!index.empty()) add_cryptomatte_manifest(object_names_in(index), image);
+    if (!index.empty()) FilmParts(shot).list_objects(object_names_in(index), image);
     add_allowed_attribute(allowed, image);
     return std::string(text_of(encode_exr(image)));
   }
@@ -136,7 +135,7 @@ struct ImageApi::Band {
   bool is_taken_over = false;
   bool is_over = false;
   std::weak_ptr<Gathering> gathering;
-  Bytes index;  // Loaded only if the band needs a Cryptomatte manifest.
+  Bytes index;  // Loaded only if the band lists the scene's objects.
   std::string allowed;
   Image image;
   bool is_final = true;  // Whether every tile so far has all its samples.
@@ -192,7 +191,7 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   std::erase_if(bands_, [](const std::weak_ptr<Band>& band) { return band.expired(); });
   if (take_over_band(request.job(), rect, reply)) return;
   const bool has_manifest =
-      request.band() == 0 && request.first_row() == 0 && shot.aovs.cryptomatte;
+      request.band() == 0 && request.first_row() == 0 && FilmParts(shot).lists_objects();
   if (has_manifest) bytes = min(bytes + job.index().bytes(), kBandBytes);
   uint64_t in_hand = bytes;
   for (const std::weak_ptr<Band>& other : bands_) {

@@ -2,7 +2,6 @@
 
 #include "base/sampling/sampler.h"
 #include "render/film/film_range.h"
-#include "render/film/mattes.h"
 #include "render/frame.h"
 #include "shading/shot/shot_json.h"
 
@@ -10,16 +9,15 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kUsualSumBytes = 8;
-constexpr uint64_t kCoverBytes = sizeof(Pixel) + sizeof(NameId) + 2;
 // With this limit, the most jobs and scenes that a farm keeps fit in etcd's quota of 2 GB.
 constexpr size_t kMaxRecordBytes = 32 * kKilobyte;
 
 // A sum takes twice its usual size at most, and a job is given room for two states of each tile.
-// Mattes have no usual size, so they count in full.
+// The film's parts have no usual size, so they count in full.
 uint64_t film_bytes(const Shot& shot) {
-  const uint64_t covers = shot.aovs.cryptomatte ? Mattes::most_covers(shot.samples) : 0;
+  const FilmLayout film(shot);
   return shot.window().area() *
-         (FilmLayout(shot).channel_count() * kUsualSumBytes + covers * kCoverBytes);
+         (film.channel_count() * kUsualSumBytes + film.parts().bytes_in_a_state(shot.samples));
 }
 
 bool has_key(std::string_view json, std::string_view key) {

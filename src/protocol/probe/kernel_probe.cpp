@@ -42,7 +42,7 @@ class BlobsInMemory final : public BlobSource, public BlobSink {
   std::map<BlobId, Bytes> blobs_;
 };
 
-// Of the sums, and of the image that is developed from them and from the mattes. The rays' records
+// Of the sums, and of the image that is developed from them and from the parts. The rays' records
 // are hashed into `rays`.
 uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs, uint64_t& rays) {
   RegionCache regions(*frame.scene, blobs, kCacheBytes);
@@ -56,7 +56,7 @@ uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs, uint64_t& ray
     for (const ShadowRay& shadow : wave.shadows) RayRecord::write(records, shadow, {});
     rays = hash_bytes(records, rays);
   });
-  TileSums film(frame.shot.window(), frame.film.channel_count());
+  TileSums film(frame.shot.window(), frame.film);
   tracer.add_samples(0, frame.shot.samples, film);
   uint64_t hash = hash_bytes(bytes_of<Sum>(film.sums()));
   Image image = blank_image(frame.shot, frame.scene->id());

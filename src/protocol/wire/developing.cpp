@@ -16,7 +16,7 @@ void for_each_tile(std::span<const TileStore::State> states, const Shot& shot,
   for (const TileStore::State& state : states) {
     const TileStateName name = name_of_tile_state(*state);
     if (name.tile >= tiles.count()) throw BadInput("the shot has no tile {}", name.tile);
-    TileSums sums(tiles.rect(name.tile), layout.channel_count());
+    TileSums sums(tiles.rect(name.tile), layout);
     add_tile_state(*state, sums);
     visit(name, sums);
   }

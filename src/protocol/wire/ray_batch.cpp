@@ -47,7 +47,7 @@ void add_samples(ByteReader& reader, uint32_t top, const PixelRect& rect,
     if (!samples.has(clamped_sample - 1)) throw BadInput("a result is of another sample");
     if (!credit_due.empty() && credit_due[pixel] == 0) throw BadInput("a final pixel got light");
     Sum* sums = samples.at(pixel, clamped_sample - 1);
-    for (uint32_t i = 0; i < samples.channel_count(); ++i) reader.add_sum_to(sums[i]);
+    for (uint32_t i = 0; i < samples.channel_count(); ++i) add_sum(reader, sums[i]);
   }
 }
 
@@ -77,7 +77,8 @@ ResultMerger::ResultMerger(const Shot& shot)
       clamp_(shot),
       first_sums_(1 << kPlaceBits),
       credits_(1 << kPlaceBits),
-      channels_(1 << kPlaceBits) {}
+      channels_(1 << kPlaceBits),
+      parts_(layout_.parts()) {}
 
 uint16_t ResultMerger::place_of(Pixel pixel) const {
   return static_cast<uint16_t>((pixel.y - window_.y0) % kTileSide * kTileSide +
@@ -114,14 +115,14 @@ void ResultMerger::add_light(Pixel pixel, const Contribution& light) {
 
 void ResultMerger::add_first_hit(Pixel pixel, const FirstHit& hit) {
   add_to(pixel, [&](Sum* sums) { return layout_.add_first_hit(hit, sums); });
-  if (layout_.has_mattes()) mattes_.add({pixel, hit.object, 1});
+  parts_.add_hit(pixel, hit);
 }
 
 bool ResultMerger::take(Bytes& records) {
   merge_samples();
   if (touched_.empty() && split_records_.empty()) return false;
-  const bool has_mattes = !mattes_.empty();
-  put_varints<1>(records, {static_cast<uint32_t>(touched_.size() << 1 | size_t{has_mattes})});
+  const bool has_parts = !parts_.empty();
+  put_varints<1>(records, {static_cast<uint32_t>(touched_.size() << 1 | size_t{has_parts})});
   if (clamp_.channel_count() > 0) {
     append(records, split_records_);
     put_varints<1>(records, {0});
@@ -137,7 +138,7 @@ bool ResultMerger::take(Bytes& records) {
   }
   touched_.clear();
   sums_in_use_ = 0;
-  if (has_mattes) put_mattes(records, std::exchange(mattes_, {}));
+  if (has_parts) std::exchange(parts_, layout_.parts()).write(records);
   return true;
 }
 
@@ -210,9 +211,9 @@ uint64_t add_results(ByteView records, uint32_t top, TileSums& sums, std::span<u
         }
       }
       Sum* own = sums.at(pixel);
-      for (uint32_t i = 0; i < channels; ++i) reader.add_sum_to(own[i]);
+      for (uint32_t i = 0; i < channels; ++i) add_sum(reader, own[i]);
     }
-    if ((contents & 1) != 0) reader.add_mattes(sums);
+    if ((contents & 1) != 0) sums.parts().read(reader, rect);
   }
   return returned;
 }

@@ -103,7 +103,7 @@ class ResultMerger {
   std::vector<ClampedSample> samples_;  // A hash table of those lights.
   std::vector<uint32_t> split_;
   Bytes split_records_;
-  Mattes mattes_;
+  FilmParts parts_;
 };
 
 // Adds the records of a kResults run to the sums of a tile's rows from `top` on, and returns their

@@ -1,6 +1,5 @@
 #include "render/film/film.h"
 
-#include "render/film/cryptomatte.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {
@@ -16,7 +15,7 @@ void TileSums::add(const TileSums& rows) {
                rows.channel_count_ == channel_count_);
   Sum* total = at({static_cast<uint16_t>(rect_.x0), static_cast<uint16_t>(rows.rect_.y0)});
   for (const Sum sum : rows.sums_) *total++ += sum;
-  for (const Mattes::Cover& cover : rows.mattes_.ranked()) mattes_.add(cover);
+  parts_.merge(rows.parts_);
 }
 
 Image image_header(const Shot& shot, const BlobId& scene) {
@@ -43,7 +42,7 @@ Image image_header(const Shot& shot, const BlobId& scene) {
                       {"ferry:samples", static_cast<int>(shot.samples)},
                       {"ferry:bounces", static_cast<int>(shot.bounces)},
                       {"ferry:camera", camera_to_json(camera)}};
-  if (layout.has_mattes()) add_cryptomatte_layers(image);
+  layout.parts().describe(image);
   return image;
 }
 
@@ -56,7 +55,8 @@ void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, I
   const PixelRect& window = image.window;
   FERRY_ASSERT(rect.x0 >= window.x0 && rect.y0 >= window.y0 && rect.x1 <= window.x1 &&
                rect.y1 <= window.y1);
-  FERRY_ASSERT(tile.channel_count() == layout.channel_count());
+  FERRY_ASSERT(tile.channel_count() == layout.channel_count() &&
+               tile.parts().size() == layout.parts().size());
   std::vector<float*> planes;
   for (const FilmLayout::Channel& channel : layout.channels())
     planes.push_back(image.channels.at(channel.name).data());
@@ -73,8 +73,8 @@ void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, I
       counts[place] = static_cast<float>(samples);
     }
   }
+  tile.parts().develop(rect, samples, image);
   image.round_halves(rect);
-  if (layout.has_mattes()) develop_cryptomatte(tile.mattes(), rect, samples, image);
 }
 
 }  // namespace ferry

@@ -8,9 +8,15 @@
 
 namespace ferry {
 
-// The sums of a rectangle of pixels, in rows, over some samples of each.
+// The sums of a rectangle of pixels, in rows, over some samples of each, and the parts that hold
+// what is not a sum.
 class TileSums {
  public:
+  TileSums(const PixelRect& rect, const FilmLayout& layout)
+      : TileSums(rect, layout.channel_count()) {
+    parts_ = layout.parts();
+  }
+  // Makes a tile that has no parts.
   TileSums(const PixelRect& rect, uint32_t channel_count)
       : rect_(rect), channel_count_(channel_count), sums_(rect.area() * channel_count) {}
 
@@ -19,8 +25,8 @@ class TileSums {
   std::span<Sum> sums() { return sums_; }
   std::span<const Sum> sums() const { return sums_; }
 
-  Mattes& mattes() { return mattes_; }
-  const Mattes& mattes() const { return mattes_; }
+  FilmParts& parts() { return parts_; }
+  const FilmParts& parts() const { return parts_; }
 
   // Some whole rows of the same rectangle, over other samples.
   void add(const TileSums& rows);
@@ -34,7 +40,7 @@ class TileSums {
   PixelRect rect_;
   uint32_t channel_count_;
   std::vector<Sum> sums_;
-  Mattes mattes_;
+  FilmParts parts_;
 };
 
 // Its channels have names but no values yet. Its attributes say how to render it again.
@@ -42,7 +48,7 @@ Image image_header(const Shot& shot, const BlobId& scene);
 // The same, black and with no samples.
 Image blank_image(const Shot& shot, const BlobId& scene);
 
-// Writes a tile's means and its count. Different tiles may be written from different threads.
+// Writes a tile's layers and its count. Different tiles may be written from different threads.
 void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, Image& image);
 
 }  // namespace ferry

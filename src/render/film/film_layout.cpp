@@ -23,7 +23,7 @@ struct FilmLayout::HitLayer {
   float (*value)(const FirstHit& hit, int channel);
 };
 
-FilmLayout::FilmLayout(const Shot& shot) : groups_(shot), has_mattes_(shot.aovs.cryptomatte) {
+FilmLayout::FilmLayout(const Shot& shot) : groups_(shot), parts_(shot) {
   static constexpr HitLayer kHitLayers[] = {
       {&Aovs::albedo, "albedo", "RGB", Source::kMean,
        [](const FirstHit& hit, int i) { return hit.albedo[i]; }},
@@ -79,8 +79,7 @@ void FilmLayout::add_channels(std::string_view layer, std::string_view letters, 
 }
 
 size_t FilmLayout::pixel_bytes() const {
-  return channel_count_ * sizeof(Sum) +
-         (has_mattes() ? Mattes::kSamplesInARound * sizeof(Mattes::Cover) : 0);
+  return channel_count_ * sizeof(Sum) + parts_.bytes_in_a_unit();
 }
 
 uint32_t FilmLayout::add_first_hit(const FirstHit& hit, Sum* pixel) const {

@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "base/error.h"
-#include "render/film/mattes.h"
+#include "render/film/film_parts.h"
 #include "render/film/path_layers.h"
 
 namespace ferry {
@@ -22,6 +22,8 @@ namespace ferry {
 //
 // The beauty is the total of the groups, and the emission pass is what the other two passes leave
 // of it. So the groups add up to the beauty exactly, and so do the passes.
+//
+// What is not a sum is kept beside the sums, in the layout's parts.
 class FilmLayout {
  public:
   // Raise it if a shot's sums change their order, scale or meaning. Finished images are kept as
@@ -46,7 +48,8 @@ class FilmLayout {
   explicit FilmLayout(const Shot& shot);
 
   const LightGroups& groups() const { return groups_; }
-  bool has_mattes() const { return has_mattes_; }
+  // The parts of a tile that has no samples yet.
+  const FilmParts& parts() const { return parts_; }
   // Null unless the shot has passes or light path expressions.
   const std::shared_ptr<const PathLayers>& paths() const { return paths_; }
   uint32_t sums_of_paths() const { return ungrouped_ - first_of_paths_; }
@@ -83,7 +86,7 @@ class FilmLayout {
   Sum beauty(const Sum* pixel, uint32_t channel) const;
 
   LightGroups groups_;
-  bool has_mattes_;
+  FilmParts parts_;
   std::vector<const HitLayer*> hit_layers_;
   std::vector<Channel> channels_;
   std::shared_ptr<const PathLayers> paths_;

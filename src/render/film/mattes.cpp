@@ -1,52 +1,120 @@
 #include "render/film/mattes.h"
 
-#include <algorithm>
-#include <tuple>
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "render/film/contribution.h"
+#include "render/image/image.h"
+#include "scene/scene_names.h"
 
 namespace ferry {
 namespace {
 
-void merge(std::vector<Mattes::Cover>& covers) {
-  const auto key = [](const Mattes::Cover& one) {
-    return std::tuple(one.pixel.y, one.pixel.x, one.object);
+constexpr std::string_view kMatteName = "CryptoObject";
+constexpr size_t kRanks = 6;
+
+// A layer has two ranks, each an id and then its coverage.
+std::string matte_channel(size_t index) {
+  return fmt::format("{}{:02}.{}", kMatteName, index / 4, "RGBA"[index % 4]);
+}
+
+std::string matte_attribute(std::string_view key) {
+  return fmt::format("cryptomatte/{:07x}/{}", name_id(kMatteName) >> 4, key);
+}
+
+Rgb colour_of_object(NameId object) {
+  const auto channel = [&](int shift) {
+    const float lightness = 0.2f + static_cast<float>(object >> shift & 0xff) * (0.8f / 0xff);
+    return lightness * lightness;
   };
-  std::ranges::sort(covers, {}, key);
-  size_t kept = 0;
-  for (const Mattes::Cover cover : covers) {
-    if (kept > 0 && key(covers[kept - 1]) == key(cover)) {
-      covers[kept - 1].samples += cover.samples;
-    } else {
-      covers[kept++] = cover;
-    }
-  }
-  covers.resize(kept);
+  return {channel(0), channel(8), channel(16)};
 }
 
 }  // namespace
 
-void Mattes::add(const Cover& cover) {
-  covers_.push_back(cover);
-  if (covers_.size() < merge_at_) return;
-  merge(covers_);
-  merge_at_ = kLeastToMerge + covers_.size() * 3 / 2;
+std::unique_ptr<FilmPart> Mattes::for_shot(const Shot& shot) {
+  return shot.aovs.cryptomatte ? std::make_unique<Mattes>() : nullptr;
 }
 
-void Mattes::settle(uint32_t end) {
-  if (end % kSamplesInARound != 0) return;
-  const std::vector<Cover> all = ranked();
-  covers_.clear();
+void Mattes::add_hit(Pixel pixel, const FirstHit& hit) { add({pixel, hit.object, 1}); }
+
+void Mattes::settle() {
+  const std::vector<Cover> all = listed();
+  std::vector<Cover> kept;
   for (size_t i = 0; i < all.size(); ++i) {
-    if (i < kRemembered || all[i - kRemembered].pixel != all[i].pixel) covers_.push_back(all[i]);
+    if (i < kRemembered || all[i - kRemembered].pixel != all[i].pixel) kept.push_back(all[i]);
   }
+  replace(std::move(kept));
 }
 
-std::vector<Mattes::Cover> Mattes::ranked() const {
-  std::vector<Cover> all = covers_;
-  merge(all);
+std::vector<Cover> Mattes::listed() const {
+  std::vector<Cover> all = ListedPart::listed();
   std::ranges::sort(all, {}, [](const Cover& one) {
     return std::tuple(one.pixel.y, one.pixel.x, ~one.samples, one.object);
   });
   return all;
+}
+
+void Mattes::write_entry(Bytes& out, const Cover& cover) const {
+  put(out, cover.object);
+  put_varints<1>(out, {cover.samples});
+}
+
+Cover Mattes::read_entry(ByteReader& reader, Pixel pixel) const {
+  return {pixel, reader.get<NameId>(), reader.get_varint()};
+}
+
+size_t Mattes::bytes_in_a_state(uint32_t samples) const {
+  const size_t covers =
+      samples < kSamplesInARound ? samples : kRemembered + samples % kSamplesInARound;
+  return covers * (sizeof(Pixel) + sizeof(NameId) + 2);
+}
+
+void Mattes::describe(Image& header) const {
+  for (size_t index = 0; index < 2 * kRanks; ++index)
+    header.channels.try_emplace(matte_channel(index));
+  header.attributes[matte_attribute("name")] = std::string(kMatteName);
+  header.attributes[matte_attribute("hash")] = "MurmurHash3_32";
+  header.attributes[matte_attribute("conversion")] = "uint32_to_float32";
+}
+
+void Mattes::list_objects(const NameList& objects, Image& header) const {
+  nlohmann::json manifest;
+  const auto list = [&](std::string_view name) {
+    manifest[std::string(name)] = fmt::format("{:08x}", name_id(name));
+  };
+  list(kNameOfShotLights);
+  for (const std::string& name : objects.all()) list(name);
+  header.attributes[matte_attribute("manifest")] =
+      manifest.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+void Mattes::develop(const PixelRect& rect, uint32_t samples, Image& image) const {
+  std::array<float*, 2 * kRanks> planes{};
+  for (size_t index = 0; index < planes.size(); ++index)
+    planes[index] = image.cleared(matte_channel(index), rect);
+  std::optional<Pixel> last;
+  size_t rank = 0;
+  for (const Cover& cover : listed()) {
+    rank = cover.pixel == last ? rank + 1 : 0;
+    last = cover.pixel;
+    if (rank >= kRanks) continue;
+    const size_t place = image.place_of(cover.pixel.x, cover.pixel.y);
+    planes[2 * rank][place] = std::bit_cast<float>(cover.object);
+    planes[2 * rank + 1][place] = static_cast<float>(cover.samples) / static_cast<float>(samples);
+  }
+}
+
+std::vector<Rgb> Mattes::proof(const std::string& /*layer*/, const TileGrid& squares,
+                               uint32_t samples) const {
+  std::vector<Rgb> colours(squares.count());
+  for (const Cover& cover : listed()) {
+    const uint32_t square = squares.tile_of(cover.pixel);
+    const auto all = static_cast<float>(samples * squares.rect(square).area());
+    colours[square] += colour_of_object(cover.object) * (static_cast<float>(cover.samples) / all);
+  }
+  return colours;
 }
 
 }  // namespace ferry

@@ -1,50 +1,59 @@
 #pragma once
 
-#include <span>
-#include <vector>
+#include <tuple>
 
-#include "base/math/pixel.h"
 #include "base/name_id.h"
+#include "render/film/listed_part.h"
 
 namespace ferry {
 
-// How many of each pixel's samples first saw each object: what a Cryptomatte is developed from.
+struct Shot;
+
+// How many of a pixel's samples first saw one object.
+struct Cover {
+  Pixel pixel;
+  NameId object = 0;
+  uint32_t samples = 0;
+
+  auto key() const { return std::tuple(pixel.y, pixel.x, object); }
+  void absorb(const Cover& other) { samples += other.samples; }
+  friend bool operator==(const Cover&, const Cover&) = default;
+};
+
+// The part from which the layers and attributes of Cryptomatte 1.2 are developed: for each pixel,
+// the six objects that cover most of it.
 //
 // Counts add up in any order, as sums do. But a pixel may see any number of objects, so after each
 // round of samples it forgets all but those seen most. Rounds end at the same counts for everyone,
 // so what is forgotten is the same too.
-class Mattes {
+class Mattes final : public ListedPart<Mattes, Cover> {
  public:
-  static constexpr uint32_t kSamplesInARound = 32;
   static constexpr uint32_t kRemembered = 16;
 
-  struct Cover {
-    Pixel pixel;
-    NameId object = 0;
-    uint32_t samples = 0;
+  static std::unique_ptr<FilmPart> for_shot(const Shot& shot);
 
-    friend bool operator==(const Cover&, const Cover&) = default;
-  };
+  void add_hit(Pixel pixel, const FirstHit& hit) override;
+  void settle() override;
+  bool forgets() const override { return true; }
+  // In rows, and within a pixel the most seen first.
+  std::vector<Cover> listed() const override;
 
-  // The most objects that a pixel has at the end of any unit of a frame with so many samples.
-  static constexpr uint32_t most_covers(uint32_t samples) {
-    return samples < kSamplesInARound ? samples : kRemembered + samples % kSamplesInARound;
-  }
+  size_t bytes_in_a_unit() const override { return kSamplesInARound * sizeof(Cover); }
+  size_t bytes_in_a_state(uint32_t samples) const override;
 
-  void add(const Cover& cover);
-  // Ends a round. Call it when the mattes have exactly the samples [0, end) of every pixel.
-  void settle(uint32_t end);
-
-  bool empty() const { return covers_.empty(); }
-
-  // In rows, and within a pixel the most seen first. Equal counts give equal lists.
-  std::vector<Cover> ranked() const;
+  void describe(Image& header) const override;
+  bool lists_objects() const override { return true; }
+  // Lets a compositor pick these objects by name. Any others can be picked in the picture.
+  void list_objects(const NameList& objects, Image& header) const override;
+  void develop(const PixelRect& rect, uint32_t samples, Image& image) const override;
+  std::vector<std::string> layers() const override { return {"cryptomatte"}; }
+  // Gives each object a colour.
+  std::vector<Rgb> proof(const std::string& layer, const TileGrid& squares,
+                         uint32_t samples) const override;
 
  private:
-  static constexpr size_t kLeastToMerge = 256;
-
-  std::vector<Cover> covers_;  // A pixel and object may come more than once.
-  size_t merge_at_ = kLeastToMerge;
+  void write_entry(Bytes& out, const Cover& cover) const override;
+  Cover read_entry(ByteReader& reader, Pixel pixel) const override;
 };
 
 }  // namespace ferry

@@ -18,6 +18,9 @@ class TileGrid {
   uint32_t rows() const { return rows_; }
   uint32_t count() const { return columns_ * rows_; }
 
+  uint32_t tile_of(Pixel pixel) const {
+    return (pixel.y - window_.y0) / side_ * columns_ + (pixel.x - window_.x0) / side_;
+  }
   PixelRect rect(uint32_t tile) const {
     const uint32_t x = window_.x0 + tile % columns_ * side_;
     const uint32_t y = window_.y0 + tile / columns_ * side_;

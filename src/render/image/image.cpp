@@ -21,6 +21,13 @@ Image Image::blank(const PixelRect& other_window) const {
   return image;
 }
 
+float* Image::cleared(const std::string& channel, const PixelRect& rect) {
+  float* values = channels.at(channel).data();
+  for (uint32_t y = rect.y0; y < rect.y1; ++y)
+    std::fill_n(values + place_of(rect.x0, y), rect.width(), 0.0F);
+  return values;
+}
+
 void Image::round_halves(const PixelRect& rect) {
   for (const std::string& name : half_channels) {
     std::vector<float>& values = channels.at(name);

@@ -46,6 +46,9 @@ struct Image {
   // An image with the same channels and attributes, which is all zeros in another window.
   Image blank(const PixelRect& other_window) const;
 
+  // Sets a rectangle of one channel to zero, and returns the whole channel's values.
+  float* cleared(const std::string& channel, const PixelRect& rect);
+
   // Gives the half channels the values that they will have in a file.
   void round_halves(const PixelRect& rect);
 

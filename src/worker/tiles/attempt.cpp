@@ -2,15 +2,15 @@
 
 namespace ferry {
 
-Attempt::Attempt(const PixelRect& rect, uint32_t top, uint32_t first_sample, uint32_t samples,
-                 uint32_t credit_per_path, uint32_t channels, const IndirectClamp& clamp)
+Attempt::Attempt(TileSums blank, uint32_t top, uint32_t first_sample, uint32_t samples,
+                 uint32_t credit_per_path, const IndirectClamp& clamp)
     : top_(top),
       first_sample_(first_sample),
       samples_(samples),
       credit_per_path_(credit_per_path),
-      sums_(rect, channels),
-      split_(clamp, rect.area(), first_sample, samples),
-      credit_due_(rect.area(), samples * credit_per_path * kWholeCredit) {
+      sums_(std::move(blank)),
+      split_(clamp, sums_.rect().area(), first_sample, samples),
+      credit_due_(sums_.rect().area(), samples * credit_per_path * kWholeCredit) {
   FERRY_ASSERT(uint64_t{samples} * credit_per_path * kWholeCredit <= UINT32_MAX);
 }
 
@@ -52,10 +52,9 @@ uint32_t Attempt::restart() {
     split_.forget(pixel);
   }
   const PixelRect& rect = sums_.rect();
-  for (const Mattes::Cover& cover : std::exchange(sums_.mattes(), {}).ranked()) {
-    if (credit_due_[(cover.pixel.y - rect.y0) * rect.width() + cover.pixel.x - rect.x0] == 0)
-      sums_.mattes().add(cover);
-  }
+  sums_.parts().drop_pixels([&](Pixel pixel) {
+    return credit_due_[(pixel.y - rect.y0) * rect.width() + pixel.x - rect.x0] > 0;
+  });
   is_spoiled_ = false;
   parts_out_ = 0;
   next_path_ = 0;

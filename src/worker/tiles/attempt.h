@@ -11,8 +11,9 @@ namespace ferry {
 // then give the attempt a new ticket, and must add no more results of the old one.
 class Attempt {
  public:
-  Attempt(const PixelRect& rect, uint32_t top, uint32_t first_sample, uint32_t samples,
-          uint32_t credit_per_path, uint32_t channels, const IndirectClamp& clamp = {});
+  // `blank` has the piece's rectangle, and no samples.
+  Attempt(TileSums blank, uint32_t top, uint32_t first_sample, uint32_t samples,
+          uint32_t credit_per_path, const IndirectClamp& clamp = {});
 
   bool has_paths_to_start() const { return next_path_ < paths(); }
   // Starts at most `most` more paths. There must be some left to start.

@@ -122,7 +122,7 @@ void FilmKeeper::commit(const TileStateName& from, uint32_t end,
         [name, unit, before] {
           const ScopedActivity doing(Activity::kFilm);
           if (before) add_tile_state(*before, *unit);
-          unit->mattes().settle(name.samples);
+          unit->parts().settle(name.samples);
           return std::make_shared<const Bytes>(encode_tile_state(name, *unit));
         },
         [this, name, done](const Result<TileStore::State>& result) {

@@ -195,10 +195,13 @@ Home::Task* Home::open_task(const Candidates& candidates) {
   if (shelved) stats_.count_salvaged(job_number(piece->job), shelved->final_paths());
   Task task{*piece,
             {job_number(piece->job), piece->age, cluster.number, cluster.session, number},
-            shelved
-                ? std::move(*shelved)
-                : Attempt{piece->rect(shot), piece->top, piece->first_sample, piece->samples(shot),
-                          frame.credit.from_camera(), frame.film.channel_count(), frame.clamp},
+            shelved ? std::move(*shelved)
+                    : Attempt{{piece->rect(shot), frame.film},
+                              piece->top,
+                              piece->first_sample,
+                              piece->samples(shot),
+                              frame.credit.from_camera(),
+                              frame.clamp},
             context_.runtime.now()};
   const size_t bytes = task.attempt.sums_bytes();
   Holding& holding = holdings_[task.ticket.job];

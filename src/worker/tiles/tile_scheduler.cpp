@@ -407,7 +407,7 @@ TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
                  .end = end,
                  .rows_in_a_piece = rows,
                  .opened_by = taker,
-                 .sums = std::make_shared<TileSums>(rect, frame.film.channel_count()),
+                 .sums = std::make_shared<TileSums>(rect, frame.film),
                  .slots = std::vector<Slot>(divide_up(rect.height(), rows))});
   return from;
 }
@@ -436,9 +436,9 @@ void TileScheduler::receive(const pb::TracedPiece& traced) {
   const LoadedJob* job = loader_.ready_by_id(piece.job);
   if (job == nullptr || !wants(piece)) return count_as_discarded(piece);
   const Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
-  TileSums sums(piece.rect(job->frame->shot), unit.sums->channel_count());
+  TileSums sums(piece.rect(job->frame->shot), job->frame->film);
   ByteReader reader(bytes_of(traced.sums()));
-  reader.add_tile(sums);
+  add_tile(reader, sums);
   if (!reader.empty()) throw BadInput("a piece's sums have the wrong size");
 
   const Slot& slot = unit.slots[piece.top / unit.rows_in_a_piece];

@@ -145,11 +145,11 @@ TEST(JobBoard, AJobIsGivenRoomForTheLargestMattesThatItCouldHave) {
   for (const uint32_t samples : {1, 31, 32, 63, 100, 4096}) {
     Shot shot{.width = 1, .height = 1, .samples = samples};
     shot.aovs.cryptomatte = true;
-    TileSums tile({0, 0, 1, 1}, FilmLayout(shot).channel_count());
+    TileSums tile({0, 0, 1, 1}, FilmLayout(shot));
     for (uint32_t sample = 0; sample < samples;) {
       const uint32_t end = unit_end(sample, samples);
-      for (; sample < end; ++sample) tile.mattes().add({{0, 0}, sample, 1});
-      tile.mattes().settle(end);
+      for (; sample < end; ++sample) tile.parts().add_hit({0, 0}, {.object = sample});
+      tile.parts().settle(end);
     }
     Bytes state;
     put_tile(state, tile);

@@ -166,7 +166,7 @@ class SlowBand : public GatewayTest {
 
   void read(const pb::Request& request, const Endpoint::Respond& respond) {
     const uint32_t tile = request.read_tiles().tiles(0);
-    const TileSums sums(film_tiles(shot.window()).rect(tile), FilmLayout(shot).channel_count());
+    const TileSums sums(film_tiles(shot.window()).rect(tile), FilmLayout(shot));
     pb::Response response;
     response.add_states(std::string(text_of(encode_tile_state({0, tile, recorded}, sums))));
     response.set_tiles_left(static_cast<uint32_t>(request.read_tiles().tiles_size() - 1));

@@ -62,7 +62,7 @@ TEST(Results, WhoseSplitSampleTakesASumOutOfRangeAreRefused) {
   put_varints<1>(records, {0});
   put(records, uint16_t{0});
   put_varints<1>(records, {1});  // All its credit.
-  TileSums sums(shot.window(), FilmLayout(shot).channel_count());
+  TileSums sums(shot.window(), FilmLayout(shot));
   std::array due{kWholeCredit};
   EXPECT_THAT([&] { add_results(records, 0, sums, due, &samples); },
               ::testing::ThrowsMessage<BadInput>(::testing::StrEq("a sum is out of range")));

@@ -35,7 +35,7 @@ class Proofs : public ::testing::Test {
 
   const Shot shot_ = shot_with_every_layer();
   const FilmLayout layout_{shot_};
-  TileSums tile_{shot_.window(), layout_.channel_count()};
+  TileSums tile_{shot_.window(), layout_};
 };
 
 TEST_F(Proofs, OfABlankTileAreAllZeroInEveryLayerAtEveryStep) {

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "base/sampling/random.h"
+#include "store/tile_state.h"
 
 namespace ferry::testing {
 namespace {
@@ -41,7 +42,7 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
                   .aovs = {true, true, true, true, true}};
   const PixelRect rect = film_tiles(shot.window()).rect(film_tiles(shot.window()).count() - 1);
   const FilmLayout layout(shot);
-  TileSums direct(rect, layout.channel_count());
+  TileSums direct(rect, layout);
   TileSums merged = direct;
   ResultMerger merger(shot);
   Random random(1);
@@ -58,7 +59,7 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
       const FirstHit hit{light.color, {0, -1, 0}, 4, 1 + random.below(3)};
       merger.add_first_hit(pixel, hit);
       layout.add_first_hit(hit, direct.at(pixel));
-      direct.mattes().add({pixel, hit.object, 1});
+      direct.parts().add_hit(pixel, hit);
     }
     if (random.chance(0.01f)) merger.take(records);
   }
@@ -66,7 +67,7 @@ TEST(ResultMerger, GivesTheSumsOfAddingDirectlyHoweverItIsCut) {
   EXPECT_FALSE(merger.take(records));
   EXPECT_EQ(add_results(records, 0, merged), 15'000);
   EXPECT_TRUE(std::ranges::equal(merged.sums(), direct.sums()));
-  EXPECT_EQ(merged.mattes().ranked(), direct.mattes().ranked());
+  EXPECT_EQ(encode_tile_state({}, merged), encode_tile_state({}, direct));
 }
 
 TEST(ResultMerger, KeepsAClampedShotsIndirectLightApartBySample) {
@@ -84,7 +85,7 @@ TEST(ResultMerger, KeepsAClampedShotsIndirectLightApartBySample) {
     merger.add_credit({0, 1}, 1);
     merger.take(records);
   }
-  TileSums sums(rect, layout.channel_count());
+  TileSums sums(rect, layout);
   SplitSamples samples(IndirectClamp(shot), rect.area(), 4, 2);
   std::vector<uint32_t> credit_due(rect.area(), 2);
   add_results(records, 1, sums, credit_due, &samples);
@@ -106,7 +107,7 @@ TEST(ResultMerger, ClampsAWholeSampleItselfInEveryGroup) {
   for (const LightGroup group : {0, 1}) merger.add_light({0, 0}, {{1.5f, 0.75f, 0}, group, {}, 5});
   merger.note_split({{0, 0}, 5});
   merger.note_split({{1, 0}, 4});
-  TileSums sums({0, 0, 1, 1}, layout.channel_count());
+  TileSums sums({0, 0, 1, 1}, layout);
   SplitSamples samples(IndirectClamp(shot), 1, 4, 2);
   add_results(take(merger), 0, sums, {}, &samples);
   EXPECT_EQ(samples.bytes_with(0), 0);
@@ -130,7 +131,7 @@ TEST(ResultMerger, KeepsTheLastSumsOfTheLargestFilm) {
   ResultMerger merger(shot);
   merger.add_credit({}, kWholeCredit);
   merger.add_light({}, {Rgb::gray(1), LightGroups::kMost - 1});
-  TileSums sums({0, 0, 1, 1}, layout.channel_count());
+  TileSums sums({0, 0, 1, 1}, layout);
   add_results(take(merger), 0, sums);
   EXPECT_TRUE(sums.sums().back() == to_sum(1));
 }

@@ -327,7 +327,7 @@ Rendered render(const BakedScene& scene, double memory, uint32_t samples, Mergin
   RegionCache regions(*scene.index(), scene, static_cast<uint64_t>(memory * geometry));
   PageCache pages(kMegabyte);
   LocalTracer tracer(frame, scene, regions, pages, merging);
-  TileSums tile(shot.window(), frame.film.channel_count());
+  TileSums tile(shot.window(), frame.film);
   tracer.add_samples(0, samples, tile);
   return {{tile.sums().begin(), tile.sums().end()}, tracer.counts()};
 }

@@ -62,7 +62,7 @@ class EveryEdit : public ::testing::TestWithParam<size_t> {
     const size_t regions = job.scene->index->regions().size();
     const Routes here{std::vector<WorkerNumber>(regions), decltype(Routes::replicas)(regions)};
     BundleTracer tracer(job, 0);
-    TileSums tile(shot.window(), job.frame->film.channel_count());
+    TileSums tile(shot.window(), job.frame->film);
     Bundle inbox({}, {tile.rect(), 0, 1, 0, static_cast<uint32_t>(tile.rect().area())});
     while (inbox.ray_count() > 0) {
       const TraceOutput output = tracer.trace({&inbox, 1}, here, nullptr);

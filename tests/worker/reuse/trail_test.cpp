@@ -46,7 +46,7 @@ class TrailTest : public ::testing::Test {
     const Routes here{std::vector<WorkerNumber>(regions), decltype(Routes::replicas)(regions)};
     const Bundle paths({}, {.tile = job.frame->shot.window(), .samples = 4, .paths = 4096});
     const TraceOutput output = BundleTracer(job, 0).trace({&paths, 1}, here, nullptr);
-    TileSums tile(job.frame->shot.window(), job.frame->film.channel_count());
+    TileSums tile(job.frame->shot.window(), job.frame->film);
     output.runs.for_each_run([&](WorkerNumber, const ferry::Run& run) {
       ASSERT_EQ(run.kind, RunKind::kResults) << output.error;
       add_results(run.records, 0, tile);

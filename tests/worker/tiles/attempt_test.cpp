@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "store/tile_state.h"
+
 namespace ferry {
 namespace {
 
@@ -10,7 +12,7 @@ constexpr uint32_t kCredit = 3;
 const Shot kShot{.aovs = {.cryptomatte = true}};
 
 // One row of six pixels.
-Attempt row() { return {{0, 0, 6, 1}, 0, 8, kSamples, kCredit, FilmLayout(kShot).channel_count()}; }
+Attempt row() { return {{{0, 0, 6, 1}, FilmLayout(kShot)}, 0, 8, kSamples, kCredit}; }
 
 // The results of so many whole paths of a pixel.
 Bytes results(uint16_t x, uint32_t paths) {
@@ -53,7 +55,7 @@ TEST(Attempt, TracesAgainOnlyThePixelsThatWereWaiting) {
   }
   EXPECT_TRUE(attempt.is_complete());
   EXPECT_TRUE(std::ranges::equal(attempt.sums().sums(), whole.sums().sums()));
-  EXPECT_EQ(attempt.sums().mattes().ranked(), whole.sums().mattes().ranked());
+  EXPECT_EQ(encode_tile_state({}, attempt.sums()), encode_tile_state({}, whole.sums()));
 }
 
 TEST(Attempt, ClampsEachSampleOnceThoughItsPixelIsTracedAgain) {
@@ -67,7 +69,7 @@ TEST(Attempt, ClampsEachSampleOnceThoughItsPixelIsTracedAgain) {
     merger.take(records);
     return records;
   };
-  Attempt attempt({0, 0, 2, 1}, 0, 8, 1, 2, 4, IndirectClamp(shot));
+  Attempt attempt({{0, 0, 2, 1}, 4}, 0, 8, 1, 2, IndirectClamp(shot));
   start_all(attempt);
   for (const uint16_t x : {1, 0, 1}) attempt.add(one_ray_of(x));
   EXPECT_EQ(attempt.restart(), 1);

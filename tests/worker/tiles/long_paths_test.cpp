@@ -39,7 +39,7 @@ TEST(LongPaths, APixelIsCompleteWithItsLastResultInAnyOrder) {
     const Shot shot{.bounces = bounces};
     std::vector<Bytes> results = results_of_the_longest_path(shot);
     std::ranges::shuffle(results, std::mt19937(bounces));
-    Attempt attempt({0, 0, 1, 1}, 0, 0, 1, path_credit(0, shot), FilmLayout(shot).channel_count());
+    Attempt attempt({{0, 0, 1, 1}, FilmLayout(shot)}, 0, 0, 1, path_credit(0, shot));
     attempt.start(1);
     EXPECT_EQ(attempt.credit_out(), 2 + 2 * bounces);
     for (const Bytes& result : results) {

@@ -43,7 +43,7 @@ struct ColdWorker {
   }
 
   std::vector<Sum> trace_the_tile(uint64_t room) {
-    TileSums tile(parts.shot.window(), parts.job().frame->film.channel_count());
+    TileSums tile(parts.shot.window(), parts.job().frame->film);
     Bundle rays({}, {.tile = tile.rect(), .samples = 1, .paths = kTileSide * kTileSide});
     while (rays.ray_count() > 0) {
       const TraceOutput output = trace(std::exchange(rays, {}), room);
