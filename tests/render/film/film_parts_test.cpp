@@ -4,6 +4,8 @@
 
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "base/sampling/random.h"
 #include "protocol/schedule.h"
 #include "render/film/film.h"
