@@ -6,7 +6,7 @@ changed are sent again.
 
 No machine may need room for the scene, no server may open a client's path, and after an edit to 1% of
 the geometry in one place, under 10% may be sent, baked or copied again. The code is `src/bake/plan/bake_plan.cpp`,
-`client/bake/farm_bake.cpp` and `worker/bake/bake_service.cpp`; [protocol.md](../docs/protocol.md#a-bake) has the steps.
+`client/bake/farm_bake.cpp` and `worker/bake/bake_service.cpp`; [protocol.md](../docs/protocol/data.md#a-bake) has the steps.
 All figures are from a 32-core machine under a load of 60 to 90, so only bytes and CPU time mean much.
 
 ## Who deals the triangles into cells

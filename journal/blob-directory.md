@@ -3,7 +3,7 @@
 **Decision.** The leader follows each worker's blobs as pages of changes, at its own pace, and a request asks only the
 holders of the blobs in question.
 **Date:** 2027-01-05. **Status:** in use since 60a49dd.
-[docs/protocol.md](../docs/protocol.md#where-blobs-are) describes it.
+[docs/protocol.md](../docs/protocol/data.md#where-blobs-are) describes it.
 
 ## The problem
 

@@ -8,7 +8,7 @@ withdraws the offer.
 ([blob-directory.md](blob-directory.md)).
 
 Nothing was ever deleted from a worker's disk: not a scene, an expired job's shot, or the copies made while a worker
-was away. The design and its argument are in [docs/protocol.md](../docs/protocol.md#removing-scenes-and-collecting-blobs),
+was away. The design and its argument are in [docs/protocol.md](../docs/protocol/data.md#removing-scenes-and-collecting-blobs),
 and landed in 0341134. The others below were rejected by argument, and not built.
 
 | Who decides | Why not |

@@ -9,7 +9,7 @@ and not its supervisor, so the pid that people kill or pause is still the member
 
 **The problem.** The history checker restarted a member on an empty folder. Under a leader it exited for
 ever. With no leader it voted, elected a member that lagged, and three acknowledged jobs vanished
-(`etcd-amnesia`). [protocol.md](../docs/protocol.md#an-etcd-member-that-has-forgotten) has the rules that
+(`etcd-amnesia`). [protocol.md](../docs/protocol/control.md#an-etcd-member-that-has-forgotten) has the rules that
 came of this. Here is why they are those.
 
 **A launcher that ends in `exec`**, and no supervisor, so the pid that people kill or pause is the member.

@@ -27,7 +27,7 @@ before it restarts.
 Each restart doubles these times, up to 16 times, and the 12 s go on doubling for as long as they expire. If results come under a ticket that
 was given up for its silence, and its piece is still open, the home waits at least twice that long for all the job's attempts, until pieces have finished in time for a while. A job's counters give the paths that were retried for each cause.
 
-Rays that are only lost are retried for as long as the job lives, since the farm may mend, and the job [says why](../docs/protocol.md#a-job-that-gets-nowhere). A ray that contradicts the scene, for example
+Rays that are only lost are retried for as long as the job lives, since the farm may mend, and the job [says why](../docs/protocol/jobs.md#a-job-that-gets-nowhere). A ray that contradicts the scene, for example
 by naming a region that is not on its way, is retried too, because one machine may have erred. But if that happens to one piece ten
 times, the job fails and says why.
 

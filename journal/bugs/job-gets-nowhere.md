@@ -11,7 +11,7 @@ with no reason. `doctor` passed, and a job that had recorded nothing could not b
 after 192 s at most, so slower ones could never finish.
 
 **Fix.** Workers report their trouble with each job, and `StallWatch` acts after 30 s without progress, as
-[protocol.md](../../docs/protocol.md#a-job-that-gets-nowhere) describes. All its limits double, and so does the home's, so a slow
+[protocol.md](../../docs/protocol/jobs.md#a-job-that-gets-nowhere) describes. All its limits double, and so does the home's, so a slow
 frame still finishes.
 
 **Test.** `coordinator.StallWatchTest`, `simulator.Stalls.AWorkerThatLosesEveryRayIsRelievedOfItsWork` and

@@ -13,7 +13,7 @@ submitted, so no fix is possible among them. And a leader that outlived the even
 only kept it from being behind etcd.
 
 **Fix.** Three workers keep a copy of each change that a client is told of, and a leader that finds one which etcd lacks takes them
-all back ([protocol.md](../../docs/protocol.md#when-etcd-as-a-whole-has-forgotten)). It is one mechanism for every kind of record: the leader
+all back ([protocol.md](../../docs/protocol/control.md#when-etcd-as-a-whole-has-forgotten)). It is one mechanism for every kind of record: the leader
 mends etcd and starts a new term, so nothing else needs a way to take in a record late. Copies are made only of what has committed,
 so nothing comes back that etcd never had. The fence now also needs the leader's last write to be there.
 

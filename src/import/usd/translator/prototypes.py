@@ -1,9 +1,8 @@
-"""Divides what a stage shows into the world and prototypes, and writes both."""
+"""Divides what a stage shows into the world and prototypes, and finds the items of each."""
 
 import dataclasses
 import functools
 import hashlib
-import itertools
 from collections.abc import Iterable
 
 import numpy
@@ -14,73 +13,41 @@ from composition.identity import identity_of
 from composition.particular import ParticularRoots
 from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
-from composition.traversal import Scope, compose, inherit, inverse_of, is_projective
+from composition.traversal import Scope, inherit, is_projective
 from controls.idle import LIGHT
 from controls.subjects import subjects_of_gprim
 from controls.unread import refuse_unread, traits_of
-from geometry.curve_records import in_records
-from geometry.curves import read_curves, stretch_in
 from geometry.instance_tables import fit_a_table, write_tables
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
-from geometry.meshes import read_mesh, shown_subsets
-from geometry.movers import Batch, change_of_form, is_animated, is_worth_carrying, keys_of_copies, shutter_of, with_keys
-from geometry.origins import origin_of, recentered, translation
+from geometry.meshes import shown_subsets
+from geometry.movers import change_of_form, shutter_of
 from geometry.points import lacks_its_skeleton, points_of, rig_of, rigid_pose
-from geometry.primvars import Primvars, lacks
-from geometry.shapes import FLAT_SHAPES, SEGMENTS, SHAPES, read_shape
+from geometry.primvars import lacks
+from geometry.shapes import FLAT_SHAPES, SEGMENTS, SHAPES
 from geometry.spheres import read_spheres
 from geometry.volumes import Volume
+from item_writer import ItemWriter
+from items import IN_PLACE, Copies, Surface, within
 from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.light_motion import own_stretch
-from shot.lights import Light, read_light, require_few_lights, require_room_for_lights
-from shot.linking import Nest, Object
+from shot.lights import read_light, require_few_lights
 from shot.visibility import Visibility, alike_instances
-from shutter import in_step
-from space import Space, derived_key
+from space import Space
 from stream import StageError, blaming, digest
 
 DEEPEST_NESTING = 32  # As in ../prototypes.h. USD takes minutes to walk a few hundred levels.
-IN_PLACE = numpy.identity(4)[None]
-ONE_COPY = (Batch(IN_PLACE),)
 # What an instance may give to the geometry of its prototype, besides texture coordinates.
 SHAPING_PRIMVARS = ("widths", "normals", "skel:jointIndices", "skel:jointWeights", "skel:geomBindTransform")
 
 
-@dataclasses.dataclass
-class Surface:
-    """A prim that is to be written as a mesh or as curves."""
-
-    prim: object
-    scope: object
-    looks: list
-
-
-@dataclasses.dataclass
-class Copies:
-    """Instances of a prototype, which a prim places by `transforms` and then by its scope's."""
-
-    prim: object
-    scope: object
-    prototype: Space
-    transforms: Iterable = ONE_COPY  # In batches, which may be made as they are asked for.
-    # Of a point instancer, what follows its path in the names of these instances, and then in those of their parts.
-    tag: str = ""
-    way_to_parts: str = ""
-    first_number: int | None = None  # In the table of their primvars.
-    looks: tuple = ()  # Of spheres, which are the prim's own surface.
-    root: Sdf.Path | None = None  # Of a point instancer's prototype.
-
-
-class SceneWriter:
+class SceneWriter(ItemWriter):
     """Ferry's prototypes hold their materials. So one of USD's becomes a prototype for each way in which its
     instances bind materials, or set primvars that those read."""
 
     def __init__(self, context, traversal, binding_purposes):
-        self._context = context
-        self._stream = context.stream
+        super().__init__(context)
         self._traversal = traversal
-        self._primvars = Primvars(context)
         self._looks = Looks(context, self._primvars, binding_purposes)
         self._prototypes = {}  # By key.
         self._last_read = {}  # By identity and inherited binding.
@@ -88,8 +55,6 @@ class SceneWriter:
         self._identities = {}
         self._collections = CollectionReach()
         self._particular = ParticularRoots(context.stage, context.time, self._collections)
-        self.world = Space(None)
-        self.objects = {}  # By name.
         self.overrides = self._looks.overrides
 
     def add_to_world(self, prim, scope):
@@ -263,7 +228,7 @@ class SceneWriter:
                 first_number = int((group == alike[0]).argmax()) if has_table else None
                 for keyed, piece in shown.pieces(own):
                     transforms = instancers(keyed.blur_scale).transforms_of(alike)
-                    yield Copies(prim, keyed, piece, transforms, tag, _within(path, prim.GetPath()), first_number, root=path)
+                    yield Copies(prim, keyed, piece, transforms, tag, within(path, prim.GetPath()), first_number, root=path)
 
     def _point_prototype(self, instancer, path, scope):
         root = self._context.stage.find(path, needed_by=instancer)
@@ -388,138 +353,6 @@ class SceneWriter:
             still = shown, scope.transform, pose_at(context) if is_posed else None
             return (still, drift + later) if later and context.shutter().drifts else ((*still, *later), drift)
 
-    def _write(self, item, space):
-        with blaming(item.prim.GetPath()):
-            if isinstance(item, Copies):
-                self._write_copies(item, space)
-            elif (space is self.world and self._is_better_as_prototype(item)) or (
-                item.scope.motion
-                and not self._context.shutter().drifts
-                and keys_of_copies(self._context, item.prim, item.scope, *ONE_COPY).shape[1] > 1
-            ):
-                self._write_copies(self._as_prototype(item, space), space)
-            else:
-                self._write_surface(item, space, self._add_light_on(item, space))
-
-    def _is_better_as_prototype(self, item: Surface) -> bool:
-        return any(look.needs_prototype for look in item.looks) or is_worth_carrying(self._context, item.prim, item.scope)
-
-    def _as_prototype(self, item: Surface, space: Space) -> Copies:
-        """Only an instance can have a transform that moves. Its geometry is then the same in every frame, too."""
-        path = item.prim.GetPath()
-        name = _within(path, space.root) if space.root else str(path)
-        own = Space(derived_key(space.key, lambda key: digest("carried", key, name)), root=path)
-        stretch = stretch_in(item.scope.transform) if item.prim.IsA(UsdGeom.Curves) else IN_PLACE[0]
-        scope = dataclasses.replace(item.scope, transform=stretch, motion=None, visibility=Visibility())
-        self._write(dataclasses.replace(item, scope=scope), own)
-        own.lights = [(dataclasses.replace(light, own_axes=stretch[:3, :3]), keys) for light, keys in own.lights]
-        return Copies(item.prim, item.scope, own, [Batch(inverse_of(stretch)[None] + 0.0)])
-
-    def _fields_for(self, item: Surface | Copies, space: Space, part: tuple | None = None) -> dict:
-        """Says where a record goes: into the object, the prototype or the part that it is of. It is of an item, or
-        of one entry of the `parts` of that item's prototype."""
-        path, (name, values) = item.prim.GetPath(), _object_of(item, space, part)
-        flags = {"is_animated": True} if is_animated(self._context, item.prim, item.scope) else {}
-        if space is self.world:
-            known = self.objects.setdefault(name, Object(path, values, {}))
-            known.nest.update(_nest_of(item, part))
-            if libraries := _libraries_of(item):
-                self.objects[name] = known._replace(libraries=known.libraries | libraries)
-            return {"place": name, "into": None, **flags}
-        space.libraries |= _libraries_of(item)
-        if name is not None:
-            space = space.parts.setdefault(name, Space(derived_key(space.key, lambda key: digest(key, name)), root=space.root, visibility=values))
-        space.has_geometry = True
-        space.drawn.setdefault(_within(path, space.root), {}).update(_nest_of(item, part))
-        return {"place": str(path), "into": space.key, **flags}
-
-    def _add_light_on(self, surface: Surface, space: Space) -> dict:
-        """Returns the field by which its triangles reach that light."""
-        if not (light := surface.looks[0].light):
-            return {}
-        path = surface.prim.GetPath()
-        # Every process that reads this prototype gives it the same number.
-        name = digest(space.key, _within(path, space.root) if space.root else str(path))
-        light = dataclasses.replace(light, shape=int(name[:12], 16), on=_object_of(surface, space)[0])
-        space.lights.append((light, IN_PLACE))
-        return {"light_shape": light.shape}
-
-    def _geometries_of(self, surface, at):
-        kind, source = type_of(surface.prim), (at, self._primvars.at(at), surface.prim)
-        if kind in ("Sphere", "Points"):
-            return read_spheres(*source, surface.scope, *surface.looks).meshes()
-        if kind in SHAPES:
-            return [read_shape(*source, surface.scope, *surface.looks)]
-        read = read_mesh if kind == "Mesh" else read_curves
-        return filter(None, [read(*source, surface.scope, surface.looks)])
-
-    def _write_surface(self, surface, space, fields):
-        for geometry in with_keys(self._context, surface.prim, surface.scope, lambda at: self._geometries_of(surface, at)):
-            points, key_count = geometry.pop("points"), geometry.get("key_count", 1)
-            drifts = (surface.scope.motion or key_count > 1) and self._context.shutter().drifts
-            origin = origin_of(points[: len(points) // key_count] if drifts else points)
-            if drifts:
-                keys = keys_of_copies(self._context, surface.prim, surface.scope, *ONE_COPY)[0]
-                geometry["drift"] = compose(translation(origin), keys)[..., :3]
-            if any(look.reads_object_space for look in surface.looks):
-                geometry |= {"object_space": surface.scope.transform[:, :3], "origin": origin.astype(float)}
-            if space.root and (len(surface.looks) > 1 or surface.looks[0].has_subsurface):
-                geometry["body"] = _within(surface.prim.GetPath(), space.root)  # Its material cannot stand for it.
-            points, transform = recentered(points, surface.scope.transform, origin)
-            whole = dict(
-                points=points.astype(numpy.float32, copy=False),
-                transform=transform[:, :3],
-                materials=[look.key for look in surface.looks],
-                **self._fields_for(surface, space),
-                **fields,
-                **geometry,
-            )
-            if type_of(surface.prim) == "BasisCurves":
-                for record in in_records(whole):
-                    self._stream.write("curves", **record)
-            else:
-                self._stream.write("mesh", **whole)
-
-    def _write_copies(self, copies, space):
-        prototype = copies.prototype
-        parts = [None] * prototype.has_geometry + list(prototype.parts.items())
-        space.has_numbers |= prototype.has_numbers or copies.first_number is not None
-        numbers = {} if copies.first_number is None else {"first_number": copies.first_number}
-        for batch in copies.transforms if parts or prototype.lights else ():
-            transforms = keys_of_copies(self._context, copies.prim, copies.scope, batch)
-            for part in parts:
-                key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
-                if transforms.shape[1] > 1 and self._context.shutter().drifts:
-                    fields["drifts"] = True
-                self._stream.write("instances", prototype=key, key_count=transforms.shape[1], transforms=transforms[..., :3], **fields, **numbers)
-            numbers = {name: number + len(transforms) for name, number in numbers.items()}
-            require_few_lights(len(space.lights) + len(transforms) * len(prototype.lights))
-            for light, transform in prototype.lights:
-                require_room_for_lights(self._context, (len(space.lights) + len(transforms)) * (1 + transforms.shape[1] // 16))
-                if light.links and prototype.instance:
-                    light = light.for_instance(prototype.instance, copies.prim.GetPath())
-                if light.shape is not None:
-                    part = (light.on, prototype.parts[light.on]) if light.on in prototype.parts else None
-                    light = dataclasses.replace(light, on=_object_of(copies, space, part)[0])
-                each = _in_each_copy(light, copies, batch)
-                if light.shape is not None:
-                    each = (dataclasses.replace(one, levels=(*one.levels, keys)) for one, keys in zip(each, transforms))
-                if light.filters.blockers and prototype.is_asset:
-                    places = compose(batch.now, copies.scope.transform)
-                    each = (dataclasses.replace(one, filters=one.filters.placed(place)) for one, place in zip(each, places))
-                space.lights += zip(each, compose(*in_step(transform, transforms)))
-
-
-def _object_of(item: Surface | Copies, space: Space, part: tuple | None = None) -> tuple[str | None, dict]:
-    """Its name and its visibility. In a prototype, only what is a part has a name."""
-    path, values = item.prim.GetPath(), item.scope.visibility.values
-    tail = item.tag if isinstance(item, Copies) else ""
-    if part:
-        tail, values = tail + item.way_to_parts + part[0], {**values, **part[1].visibility}
-    if space.key is None:
-        return f"{path}{tail}", values
-    return _within(path if tail else item.scope.visibility.source, space.root) + tail if values else None, values
-
 
 def _links_in(items: list[Surface | Copies], scope: Scope) -> list[str]:
     """Of a prototype's own lights. An instance can change them through a collection on its root."""
@@ -528,43 +361,9 @@ def _links_in(items: list[Surface | Copies], scope: Scope) -> list[str]:
     return [link.signature([root for root, _ in scope.prototypes]) for light in lights for link in light.links.values()]
 
 
-def _nest_of(item: Surface | Copies, part: tuple | None) -> Nest:
-    if isinstance(item, Surface) or not item.prototype.is_asset:
-        return {}
-    prototype, path = item.prototype, item.prim.GetPath()
-    inner = part[1] if part else prototype
-    if prototype.instance:
-        return {(inner.key, "."): inner.drawn}
-    root = item.root or prototype.root
-    is_in_reach = root.HasPrefix(item.scope.prototypes[-1][0] if item.scope.prototypes else path)
-    return {(inner.key, str(root.MakeRelativePath(path) if is_in_reach else root)): inner.drawn}
-
-
-def _libraries_of(item: Surface | Copies) -> frozenset[str]:
-    if isinstance(item, Surface) or not item.prototype.is_asset:
-        return frozenset()
-    prototype, path = item.prototype, item.prim.GetPath()
-    if prototype.instance:
-        return frozenset(str(Sdf.Path(one).ReplacePrefix(prototype.instance, path)) for one in prototype.libraries)
-    return frozenset(prototype.libraries).union([] if prototype.root.HasPrefix(path) else [str(prototype.root)])
-
-
-def _in_each_copy(light: Light, copies: Copies, batch: Batch) -> Iterable[Light]:
-    path, root = str(copies.prim.GetPath()), str(copies.prototype.root)
-    if batch.ids is not None:
-        return (light.within(f"{path}#{number}", root) for number in batch.ids)
-    is_instance = copies.prim.IsInstance() and copies.prototype.instance
-    return itertools.repeat(light.within(f"{path}#", root) if is_instance else light)
-
-
 def _given(scope, prototype: Sdf.Path, primvars: dict):
     """The scope within a prototype to which its instance gives those primvars."""
     return dataclasses.replace(scope, instance_primvars=scope.instance_primvars | {name: (prototype, one) for name, one in primvars.items()})
-
-
-def _within(path: Sdf.Path, root: Sdf.Path) -> str:
-    """What follows the root in a path, or else the whole path."""
-    return str(path).removeprefix(str(root)) if path.HasPrefix(root) else str(path)
 
 
 def _uv_sets_of(items):
