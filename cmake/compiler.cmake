@@ -14,6 +14,8 @@ add_compile_options($<$<CXX_COMPILER_ID:GNU>:-fno-tree-vectorize>)
 # This is faster on AMD's too. See journal/cost-of-a-path.md.
 add_compile_options($<$<CXX_COMPILER_ID:GNU>:-mtune=icelake-server>)
 add_compile_options(-Wall -Wextra -Wshadow -Wno-missing-field-initializers)
+# gcc takes the sources that a unit includes (layers.cmake) for headers, and warns of their local types.
+add_compile_options($<$<CXX_COMPILER_ID:GNU>:-Wno-subobject-linkage>)
 
 find_program(CCACHE ccache)
 if(CCACHE)

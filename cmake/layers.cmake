@@ -1,11 +1,49 @@
-# ferry_layer(NAME [USES layers...] [PUBLIC libraries...] [PRIVATE libraries...])
-# Makes the static library ferry_NAME from every source in the current folder.
+# unite(VARIABLE ROOT) replaces the sources in VARIABLE by a few generated files, each of which
+# includes some sources of one folder. Their headers are then parsed once, which halves the compile
+# time (journal/build-time.md). CMake's own UNITY_BUILD is not used because it writes absolute paths,
+# so two clones would not share a compiler cache.
+function(unite variable root)
+  set(most_sources_in_a_unit 10)
+  foreach(source IN LISTS ${variable})
+    file(RELATIVE_PATH source ${root} ${source})
+    cmake_path(GET source PARENT_PATH folder)
+    string(MAKE_C_IDENTIFIER ${folder} folder)
+    list(APPEND folders ${folder})
+    list(APPEND includes_of_${folder} "#include \"${source}\"\n")
+  endforeach()
+  list(REMOVE_DUPLICATES folders)
+  foreach(folder IN LISTS folders)
+    list(LENGTH includes_of_${folder} count)
+    math(EXPR last "(${count} - 1) / ${most_sources_in_a_unit}")
+    math(EXPR size "(${count} + ${last}) / (${last} + 1)")
+    foreach(number RANGE ${last})
+      math(EXPR first "${number} * ${size}")
+      list(SUBLIST includes_of_${folder} ${first} ${size} includes)
+      list(JOIN includes "" includes)
+      set(unit ${PROJECT_BINARY_DIR}/units/${folder}_${number}.cpp)
+      file(CONFIGURE OUTPUT ${unit} CONTENT "${includes}")
+      list(APPEND units ${unit})
+    endforeach()
+  endforeach()
+  set(${variable} ${units} PARENT_SCOPE)
+endfunction()
+
+# ferry_layer(NAME [USES layers...] [PUBLIC libraries...] [PRIVATE libraries...] [APART regex])
+# Makes the static library ferry_NAME from every source in the current folder. The sources whose
+# paths begin with APART are compiled one by one, and the others are united. The code that runs for
+# every ray is kept apart, so that a change to one file cannot change the inlining in another.
 function(ferry_layer name)
-  cmake_parse_arguments(ARG "" "" "USES;PUBLIC;PRIVATE" ${ARGN})
+  cmake_parse_arguments(ARG "" "APART" "USES;PUBLIC;PRIVATE" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
   list(FILTER sources EXCLUDE REGEX "/main\\.cpp$")
+  if(ARG_APART)
+    set(apart ${sources})
+    list(FILTER apart INCLUDE REGEX "/src/${name}/(${ARG_APART})")
+    list(REMOVE_ITEM sources ${apart})
+  endif()
+  unite(sources ${PROJECT_SOURCE_DIR}/src)
   list(TRANSFORM ARG_USES PREPEND ferry_)
-  add_library(ferry_${name} STATIC ${sources})
+  add_library(ferry_${name} STATIC ${sources} ${apart})
   target_include_directories(ferry_${name} PUBLIC ${PROJECT_SOURCE_DIR}/src)
   target_link_libraries(ferry_${name} PUBLIC ${ARG_USES} ${ARG_PUBLIC} PRIVATE ${ARG_PRIVATE})
   set_property(GLOBAL APPEND PROPERTY FERRY_LAYERS ${name})

@@ -17,11 +17,23 @@ target_link_libraries(support_storage PUBLIC support_scenes)
 
 add_custom_target(unit_tests)
 
+# Most of the time that these tests take to compile goes into the roles' headers.
+set(united_tests store protocol worker coordinator client simulator cli)
+# These tests call the kernel's inline functions, so they are optimised as the program is.
+set(kernel_tests base geometry shading scene render)
+
 # layer_test(LAYER LIBRARIES...) makes LAYER_test from every source under tests/LAYER. It is linked
 # with that layer, and with only what its tests need besides, so that an edit relinks few programs.
 function(layer_test layer)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
+  if(layer IN_LIST united_tests)
+    unite(sources ${PROJECT_SOURCE_DIR})
+  endif()
   add_executable(${layer}_test ${sources})
+  target_include_directories(${layer}_test PRIVATE ${PROJECT_SOURCE_DIR})
+  if(NOT layer IN_LIST kernel_tests)
+    target_compile_options(${layer}_test PRIVATE -O1)
+  endif()
   target_link_libraries(${layer}_test PRIVATE ferry_${layer} support_base ${ARGN} GTest::gtest_main)
   if(layer STREQUAL "simulator")
     set(label simulation)  # Each runs whole farms, which takes minutes under a sanitizer.

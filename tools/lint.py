@@ -112,6 +112,8 @@ def check_tidy(root):
     database = json.loads((root / "build/compile_commands.json").read_text())
     compiled = {pathlib.Path(entry["file"]).resolve() for entry in database}
     sources = [path for path in code_files(root, ".cpp") if root / path in compiled]
+    # Each unit includes several sources (cmake/layers.cmake), which are checked with it.
+    sources = sorted(path for path in compiled if path.parent == root / "build/units") + sources
     if not sources:
         yield "build/compile_commands.json lists none of the sources"
     # Warnings are for the compilers to give.

@@ -41,7 +41,7 @@ double MeshDetail::tolerance() const {
              min(size_after(total / 16, 0) * 0x1p20, size_after(11, extent * 0x1p-16) * 0x1p22));
 }
 
-void Spread::add(Vec3d point) {
+void PointSpread::add(Vec3d point) {
   constexpr double kFarthest = 0x1p80;
   Cell cell;
   for (int axis = 0; axis < 3; ++axis)
@@ -50,17 +50,17 @@ void Spread::add(Vec3d point) {
   if (cells_.size() > kMostCells) coarsen_to(2 * spacing_);
 }
 
-void Spread::coarsen_to(double spacing) {
+void PointSpread::coarsen_to(double spacing) {
   spacing_ = spacing;
   for (const auto [x, y, z] : std::exchange(cells_, {})) add({x, y, z});
 }
 
-void Spread::write(SectionWriter& writer) const {
+void PointSpread::write(SectionWriter& writer) const {
   writer.add_one(spacing_);
   writer.add(std::vector(cells_.begin(), cells_.end()));
 }
 
-void Spread::add(SectionReader& reader) {
+void PointSpread::add(SectionReader& reader) {
   const double spacing = reader.next_one<double>();
   reader.require(std::isnormal(spacing), "its grid makes no sense");
   if (spacing > spacing_) coarsen_to(spacing);

@@ -32,7 +32,7 @@ class MeshDetail {
 };
 
 // The finest grid in which some points fill only so many cells, whatever their order.
-class Spread {
+class PointSpread {
  public:
   static constexpr size_t kMostCells = 1024;
 

@@ -7,7 +7,7 @@
 namespace ferry {
 namespace {
 
-uint64_t memory_to_bake(const ImageSource& source, AssetKind kind) {
+uint64_t memory_to_bake_image(const ImageSource& source, AssetKind kind) {
   // The image, its blob and some rows; or the image and its coverage.
   const uint64_t per_texel = kind == AssetKind::kTexture ? 11 : 7;
   return max(source.memory, source.most_texels() * per_texel);
@@ -82,7 +82,7 @@ void ImageBaker::load(std::span<const AssetKey> keys, BakeBudget& budget,
                       const std::function<void(size_t, AssetKind, const TexelImage&)>& visit) {
   const auto describe = [&](size_t index) {
     const Image& image = images_.at(keys[index]);
-    return BudgetedTask{memory_to_bake(image.source, image.kind), baking(keys[index])};
+    return BudgetedTask{memory_to_bake_image(image.source, image.kind), baking(keys[index])};
   };
   run_within(budget, keys.size(), describe, [&](size_t index) {
     Image& image = images_.at(keys[index]);

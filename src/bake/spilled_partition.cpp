@@ -37,12 +37,12 @@ uint64_t loadable_items(uint64_t total, const BakeContext& context, uint64_t mem
   // Bigger cells would gain nothing, and fall out of the cache.
   constexpr uint64_t kAmple = 1 << 17;
   // Keeping more threads busy than this is not worth a further pass over the disk.
-  constexpr uint64_t kMostLanes = 16;
+  constexpr uint64_t kMostBusyThreads = 16;
   const uint64_t threads = tbb::this_task_arena::max_concurrency();
   uint64_t items = max(most_region_items(context.region_size), 8 * Split::kSampleSize);
   while (items < min(kAmple, total / (4 * threads)) &&
          memory_to_bake(2 * items, context.region_size, context.has_motion) <=
-             memory / min(threads, kMostLanes)) {
+             memory / min(threads, kMostBusyThreads)) {
     items *= 2;
   }
   return items;

@@ -173,7 +173,7 @@ class Survey {
   std::map<AssetKey, Prototype> prototypes_;
   std::map<AssetKey, Placings> placings_;
   std::map<AssetKey, Asset> shot_images_;
-  Spread spread_;  // Of the translations of all meshes that may be anchored.
+  PointSpread spread_;  // Of the translations of all meshes that may be anchored.
   FineMeshes fine_meshes_;
   // For each prototype that needs anchors, the keys of those.
   std::map<AssetKey, std::vector<AssetKey>> anchors_of_;

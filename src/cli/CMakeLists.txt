@@ -2,8 +2,7 @@ get_property(layers GLOBAL PROPERTY FERRY_LAYERS)
 list(REMOVE_ITEM layers simulator)
 ferry_layer(cli USES ${layers} PUBLIC CLI11::CLI11 TBB::tbb
   PRIVATE nlohmann_json::nlohmann_json PkgConfig::toml)
-set_source_files_properties(program.cpp PROPERTIES
-  COMPILE_DEFINITIONS FERRY_VERSION="${PROJECT_VERSION}")
+target_compile_definitions(ferry_cli PRIVATE FERRY_VERSION="${PROJECT_VERSION}")
 # Most of a command's compile time goes into optimising CLI11, which runs once.
 target_compile_options(ferry_cli PRIVATE -O1)
 

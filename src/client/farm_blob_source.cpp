@@ -19,7 +19,7 @@ constexpr uint32_t kCopiesTried = 3;
 constexpr uint32_t kMostRejections = 32 * kCopiesTried;
 // All the tries together last long enough for the leader to notice a dead worker.
 constexpr int kTries = 40;
-constexpr auto kRetryPause = 250ms;
+constexpr auto kBlobRetryPause = 250ms;
 
 }  // namespace
 
@@ -106,7 +106,7 @@ pb::ApiResponse FarmBlobSource::insist(const pb::ApiRequest& request, const Blob
       pb::ApiResponse response = farm_.ask(request);
       if (response.status() != pb::ApiResponse::REFUSED_FOR_NOW) return response;
       if (tries == kTries) throw RefusedForNow("{}: {}", name_of(id), response.message());
-      std::this_thread::sleep_for(kRetryPause);
+      std::this_thread::sleep_for(kBlobRetryPause);
     }
   } catch (const RefusedForNow&) {
     const std::lock_guard lock(mutex_);

@@ -31,7 +31,7 @@ constexpr auto kSuspicion = 5s;
 constexpr auto kGlanceTimeout = 200ms;
 constexpr int kConnectionsOpenedAhead = 4;  // To each gateway.
 constexpr size_t kMostIdleConnections = 64;
-constexpr auto kRetryPause = 50ms;
+constexpr auto kCallRetryPause = 50ms;
 constexpr auto kSilentTrouble = 2s;
 constexpr auto kReportInterval = 30s;
 constexpr uint64_t kNoVersion = ~uint64_t{0};
@@ -93,7 +93,7 @@ pb::ApiResponse FarmClient::ask_the_leader(const pb::ApiRequest& request) {
                     fmt::join(troubles, "; "));
     if (options_.patience && waited > *options_.patience) throw RefusedForNow("{}", trouble);
     if (waited > kSilentTrouble) report_trouble(trouble);
-    std::this_thread::sleep_for(kRetryPause + std::min<Seconds>(waited / 50, 1s));
+    std::this_thread::sleep_for(kCallRetryPause + std::min<Seconds>(waited / 50, 1s));
   }
 }
 

@@ -12,7 +12,7 @@ namespace {
 using namespace std::chrono_literals;
 using Clock = FarmClient::Clock;
 
-constexpr size_t kLanes = 8;
+constexpr size_t kUploadLanes = 8;
 constexpr auto kIdlePause = 50ms;
 // A farm may answer but make no progress, as while it gives up on a worker. The client waits this
 // many times as long for it as for a silent farm.
@@ -69,7 +69,7 @@ class Uploader {
       progress_.fraction = response.scene().progress();
       on_progress_(progress_);
       trouble_.clear();
-      side_by_side(response.wanted_size(), kLanes,
+      side_by_side(response.wanted_size(), kUploadLanes,
                    [&](size_t index) { send(response.wanted(static_cast<int>(index))); });
 
       const bool sent = progress_.sent_blobs > before.sent_blobs;

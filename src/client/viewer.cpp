@@ -19,7 +19,7 @@ namespace {
 using namespace std::chrono_literals;
 using Lock = std::unique_lock<std::mutex>;
 
-constexpr uint32_t kTileSide = 64;
+constexpr uint32_t kUpdateSide = 64;
 constexpr size_t kMostPictures = 2;
 constexpr auto kBetweenRounds = 100ms;
 constexpr auto kBetweenTries = 1s;
@@ -31,7 +31,7 @@ constexpr auto kTimeToCatchUp = 2s;
 struct Picture {
   std::string name;
   Image image;
-  TileGrid grid{image.window, kTileSide};
+  TileGrid grid{image.window, kUpdateSide};
   bool is_created = false;   // Whether the viewer has this image.
   std::set<uint32_t> stale;  // The tiles that the viewer has an older version of.
   uint32_t next = 0;         // Each round sends tiles in order, so that none is starved.
@@ -156,10 +156,10 @@ void Viewer::show(const Image& image, const PixelRect& rect) {
     }
   }
   const PixelRect& window = image.window;
-  for (uint32_t row = (rect.y0 - window.y0) / kTileSide; window.y0 + row * kTileSide < rect.y1;
+  for (uint32_t row = (rect.y0 - window.y0) / kUpdateSide; window.y0 + row * kUpdateSide < rect.y1;
        ++row) {
-    for (uint32_t column = (rect.x0 - window.x0) / kTileSide;
-         window.x0 + column * kTileSide < rect.x1; ++column)
+    for (uint32_t column = (rect.x0 - window.x0) / kUpdateSide;
+         window.x0 + column * kUpdateSide < rect.x1; ++column)
       picture.stale.insert(row * picture.grid.columns() + column);
   }
   link_->fall_behind();

@@ -1,1 +1,1 @@
-ferry_layer(geometry USES base)
+ferry_layer(geometry USES base APART .)

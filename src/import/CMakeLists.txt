@@ -4,7 +4,7 @@ find_library(OPENSUBDIV osdCPU REQUIRED)
 find_package(TIFF REQUIRED)
 find_package(ZLIB REQUIRED)
 
-ferry_layer(import USES bake
+ferry_layer(import USES bake APART image
   PRIVATE JPEG::JPEG meshoptimizer::meshoptimizer nlohmann_json::nlohmann_json ${OPENSUBDIV}
           PkgConfig::draco PkgConfig::OpenEXR PkgConfig::png TIFF::TIFF ZLIB::ZLIB)
 

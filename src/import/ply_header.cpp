@@ -11,11 +11,11 @@ namespace {
 constexpr size_t kMaxElements = 64;
 constexpr size_t kMaxProperties = 256;
 
-using Words = std::vector<std::string_view>;
+using HeaderWords = std::vector<std::string_view>;
 
-Words split(std::string_view line) {
+HeaderWords split(std::string_view line) {
   constexpr std::string_view kSpace = " \t\r";
-  Words words;
+  HeaderWords words;
   for (size_t begin = line.find_first_not_of(kSpace); begin != line.npos;) {
     const size_t end = line.find_first_of(kSpace, begin);
     words.push_back(line.substr(begin, end - begin));
@@ -32,7 +32,7 @@ class HeaderReader {
     if (!input_.peek(3).starts_with("ply")) throw BadInput("{}: is not a PLY file", input_.name());
     next_line();
     bool has_format = false;
-    for (Words words = next_line(); words != Words{"end_header"}; words = next_line()) {
+    for (HeaderWords words = next_line(); words != HeaderWords{"end_header"}; words = next_line()) {
       if (words.empty() || words[0] == "comment" || words[0] == "obj_info") continue;
       if (words[0] == "format" && words.size() == 3) {
         header_.format = format(words[1]);
@@ -54,7 +54,7 @@ class HeaderReader {
     throw BadInput("{}:{}: {} \"{}\"", input_.name(), header_.lines, problem, printable(word));
   }
 
-  Words next_line() {
+  HeaderWords next_line() {
     ++header_.lines;
     const std::string_view text = input_.peek(InputStream::kMaxPeek);
     const size_t length = text.find('\n');
@@ -80,7 +80,7 @@ class HeaderReader {
     fail("unknown type", word);
   }
 
-  void add_element(const Words& words) {
+  void add_element(const HeaderWords& words) {
     const std::optional<uint32_t> count = parse_number<uint32_t>(words[2]);
     if (!count) fail("a count must be from 0 to 4294967295, not", words[2]);
     if (header_.find(words[1])) fail("there is already an element", words[1]);
@@ -88,7 +88,7 @@ class HeaderReader {
     header_.elements.push_back({std::string(words[1]), *count});
   }
 
-  void add_property(const Words& words) {
+  void add_property(const HeaderWords& words) {
     std::vector<PlyProperty>& properties = header_.elements.back().properties;
     if (properties.size() == kMaxProperties) fail("too many properties at", words.back());
     if (words.size() == 3) {

@@ -50,9 +50,9 @@ Vec2f center_of(uint32_t x, uint32_t y, uint32_t width, uint32_t height) {
 // It goes along each row in turn.
 template <typename ColorAt>
 TexelImage draw(uint32_t width, uint32_t height, TextureUse use, const ColorAt& color_at) {
-  constexpr TexelFormat kFormats[] = {TexelFormat::kRgbe, TexelFormat::kFloat,
-                                      TexelFormat::kLinear8, TexelFormat::kWideRgbe};
-  TexelImage image{width, height, kFormats[static_cast<int>(use)]};
+  constexpr TexelFormat kTexelFormats[] = {TexelFormat::kRgbe, TexelFormat::kFloat,
+                                           TexelFormat::kLinear8, TexelFormat::kWideRgbe};
+  TexelImage image{width, height, kTexelFormats[static_cast<int>(use)]};
   image.texels.reserve(size_t{width} * height);
   for (uint32_t y = 0; y < height; ++y) {
     for (uint32_t x = 0; x < width; ++x) {

@@ -10,7 +10,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kPatience = 250ms;
+constexpr auto kLookUpPatience = 250ms;
 
 bool has_ended(const std::shared_future<HostAddresses::Addresses>& lookup) {
   return lookup.valid() && lookup.wait_for(0s) == std::future_status::ready;
@@ -53,7 +53,7 @@ HostAddresses::Addresses HostAddresses::find(const std::string& host) {
   const Name asked = name;
   lock.unlock();
   if (asked.addresses.empty()) return asked.newer.get();
-  asked.newer.wait_until(asked.asked_at + kPatience);
+  asked.newer.wait_until(asked.asked_at + kLookUpPatience);
   return has_answered(asked.newer) ? asked.newer.get() : asked.addresses;
 }
 

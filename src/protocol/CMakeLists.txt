@@ -1,4 +1,4 @@
-ferry_layer(protocol USES store bake PUBLIC protobuf::libprotobuf)
+ferry_layer(protocol USES store bake PUBLIC protobuf::libprotobuf APART wire/ray_)
 
 # The messages are included as "protocol/NAME.pb.h", from the build folder.
 set(generated ${PROJECT_BINARY_DIR}/generated)

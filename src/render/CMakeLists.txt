@@ -1,1 +1,2 @@
-ferry_layer(render USES scene PRIVATE nlohmann_json::nlohmann_json PkgConfig::deflate PkgConfig::OpenEXR PkgConfig::png TBB::tbb)
+ferry_layer(render USES scene APART "cast|film|local_tracer|shade"
+  PRIVATE nlohmann_json::nlohmann_json PkgConfig::deflate PkgConfig::OpenEXR PkgConfig::png TBB::tbb)

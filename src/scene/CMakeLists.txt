@@ -1,1 +1,1 @@
-ferry_layer(scene USES shading PRIVATE nlohmann_json::nlohmann_json)
+ferry_layer(scene USES shading PRIVATE nlohmann_json::nlohmann_json APART .)

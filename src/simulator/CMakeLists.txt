@@ -1,4 +1,5 @@
 ferry_layer(simulator USES worker coordinator harbor)
+target_compile_options(ferry_simulator PRIVATE -O2)
 
 add_executable(ferry_simulator_program main.cpp)
 set_target_properties(ferry_simulator_program PROPERTIES OUTPUT_NAME ferry_simulator)

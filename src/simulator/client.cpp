@@ -3,7 +3,7 @@
 namespace ferry::simulator {
 namespace {
 
-constexpr Duration kPatience = 12s;
+constexpr Duration kClientPatience = 12s;
 // The time within which Coordinator::handle promises an answer, with a margin for a slow clock.
 constexpr Duration kAnswerLimit = 34s;
 
@@ -35,7 +35,7 @@ void Client::ask(Order* order, pb::ApiRequest request, Listener listener) {
   if (coordinator_ == nullptr) switch_coordinator();
   const auto call = std::make_shared<Call>(
       Call{{order, timeline_.now(), std::move(request)}, std::move(listener)});
-  timeline_.after(timeline_.between(kPatience / 2, kPatience),
+  timeline_.after(timeline_.between(kClientPatience / 2, kClientPatience),
                   [this, call] { finish(*call, no_answer()); });
   timeline_.after(timeline_.spread(100us, 4ms), [this, &machine = *coordinator_, call] {
     if (machine.running) {

@@ -14,7 +14,7 @@ constexpr uint32_t kMostRows = 4;
 // Any two disks have room for the scene and the largest frame.
 constexpr uint64_t kLeastRoom = 14 * kMegabyte;
 constexpr Duration kNotice = 25s;
-constexpr Duration kTimeToRepair = 180s;
+constexpr Duration kTimeToRepairACrunch = 180s;
 // A job may have to wait for the image before it to expire.
 constexpr Duration kTimeForAJob = 180s;
 
@@ -75,7 +75,7 @@ void Crunch::await(Duration limit, const std::function<std::string()>& awaited) 
 }
 
 void Crunch::await_repairs() {
-  await(kTimeToRepair, [this]() -> std::string {
+  await(kTimeToRepairACrunch, [this]() -> std::string {
     const pb::SceneInfo& held = status_.scenes(0);
     if (held.lost_regions() + held.regions_short_of_copies() == 0) return {};
     return fmt::format("{} regions are lost, and {} short of copies", held.lost_regions(),
@@ -92,7 +92,7 @@ void Crunch::pass(Duration time) {
 pb::ApiResponse Crunch::ask(const pb::ApiRequest& request) {
   pb::ApiResponse answer;
   answer.set_status(pb::ApiResponse::UNAVAILABLE);
-  await(kTimeToRepair, [&]() -> std::string {
+  await(kTimeToRepairACrunch, [&]() -> std::string {
     bool is_answered = false;
     client_.ask(nullptr, request, [&](const Exchange& exchange) {
       answer = exchange.response;

@@ -13,7 +13,7 @@ constexpr uint64_t kFileBytes = 2 * kMegabyte;
 constexpr size_t kLeastFiles = 2;
 constexpr size_t kMostUnwritten = 64;
 
-std::string file_name(uint64_t number) { return "blocks/" + std::to_string(number); }
+std::string cached_file_name(uint64_t number) { return "blocks/" + std::to_string(number); }
 
 }  // namespace
 
@@ -21,7 +21,7 @@ BlockCache::BlockCache(Disk& disk, size_t most_blocks, uint64_t reserve)
     : disk_(disk), most_blocks_(most_blocks), reserve_(reserve) {
   // By its own names alone, since the folder may have a user's files.
   for (const Disk::Entry& entry : disk.list("blocks"))
-    disk.remove(file_name(std::strtoull(entry.name.c_str(), nullptr, 10)));
+    disk.remove(cached_file_name(std::strtoull(entry.name.c_str(), nullptr, 10)));
 }
 
 bool BlockCache::has(const Name& block) const {
@@ -57,7 +57,7 @@ void BlockCache::write(const Name& block, ByteView bytes) {
   }
   File& file = files_.back();
   const Place place{first_file_ + files_.size() - 1, file.bytes};
-  disk_.write_at(file_name(place.file), place.offset, bytes);
+  disk_.write_at(cached_file_name(place.file), place.offset, bytes);
   file.blocks.push_back(block);
   file.bytes += static_cast<uint32_t>(bytes.size());
   {
@@ -81,7 +81,7 @@ void BlockCache::read(const Name& block, uint64_t offset, std::span<uint8_t> int
   if (!places_.contains(block)) throw Failure("that part of blob {} is not here", block.blob.hex());
   const Place place = places_.at(block);
   lock.unlock();
-  disk_.read_at(file_name(place.file), place.offset + (offset - block.offset), into);
+  disk_.read_at(cached_file_name(place.file), place.offset + (offset - block.offset), into);
 }
 
 void BlockCache::make_way() {
@@ -97,7 +97,7 @@ void BlockCache::make_way() {
     bytes_ -= files_.front().bytes;
     lock.unlock();
     files_.pop_front();
-    disk_.remove(file_name(first_file_++));
+    disk_.remove(cached_file_name(first_file_++));
   }
 }
 

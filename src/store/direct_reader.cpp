@@ -17,7 +17,7 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kBlockBytes = 4 * kKilobyte;
+constexpr size_t kDirectBlockBytes = 4 * kKilobyte;
 // A read of this much costs about the same as one of a block.
 constexpr size_t kMaxRunBytes = 32 * kKilobyte;
 // The queue is short because all the processes of a machine share a limit of 65,536
@@ -49,9 +49,9 @@ void DirectReader::read(const std::filesystem::path& root, std::span<Disk::Piece
   std::ranges::sort(sorted, {}, [](Disk::Piece* p) { return std::tie(p->name, p->offset); });
   std::vector<Run> runs;
   for (Disk::Piece* piece : sorted) {
-    const uint64_t end = divide_up(end_of(*piece), kBlockBytes) * kBlockBytes;
+    const uint64_t end = divide_up(end_of(*piece), kDirectBlockBytes) * kDirectBlockBytes;
     if (runs.empty() || runs.back().name() != piece->name || end > runs.back().start + kMaxRunBytes)
-      runs.push_back({piece->offset / kBlockBytes * kBlockBytes});
+      runs.push_back({piece->offset / kDirectBlockBytes * kDirectBlockBytes});
     runs.back().end = max(runs.back().end, end);
     runs.back().pieces.push_back(piece);
   }
@@ -64,11 +64,11 @@ void DirectReader::read(const std::filesystem::path& root, std::span<Disk::Piece
 
 void DirectReader::read_runs(const std::filesystem::path& root, std::span<const Run> runs) {
   const CallTimer::Call call(timer_);
-  size_t room = kBlockBytes;
+  size_t room = kDirectBlockBytes;
   for (const Run& run : runs) room += run.end - run.start;
   const auto buffer = std::make_unique_for_overwrite<uint8_t[]>(room);
   void* aligned = buffer.get();
-  auto* next = static_cast<uint8_t*>(std::align(kBlockBytes, 0, aligned, room));
+  auto* next = static_cast<uint8_t*>(std::align(kDirectBlockBytes, 0, aligned, room));
 
   std::vector<File> files;
   std::array<uint8_t*, kRunsAtOnce> blocks{};

@@ -1,1 +1,1 @@
-ferry_layer(worker USES protocol)
+ferry_layer(worker USES protocol APART "reuse|trace")

@@ -7,7 +7,7 @@
 namespace ferry::simulator {
 namespace {
 
-constexpr ScriptedFarm::Frame kFrame{192, 128, 16};
+constexpr ScriptedFarm::Frame kKeptFrame{192, 128, 16};
 
 class KeptImages : public ::testing::Test {
  protected:
@@ -18,7 +18,7 @@ class KeptImages : public ::testing::Test {
 
 TEST_F(KeptImages, WorkersWithNoticeHandOverAllThatAFarmMayKeep) {
   constexpr uint32_t kImages = 4096;
-  farm.add_finished_jobs(kImages, kFrame);
+  farm.add_finished_jobs(kImages, kKeptFrame);
   farm.run_for(10s);
   const auto released = std::make_shared<int>();
   for (const auto& worker : std::span(farm.workers()).first(4))

@@ -13,7 +13,7 @@ using ::testing::Not;
 
 constexpr uint32_t kWorkers = 40;
 constexpr uint32_t kFinishedJobs = 600;
-constexpr ScriptedFarm::Frame kFrame{1280, 720, 256};
+constexpr ScriptedFarm::Frame kLedFrame{1280, 720, 256};
 constexpr uint64_t kTiles = 40 * 23;
 
 class LeaderWork : public ::testing::Test {
@@ -22,7 +22,7 @@ class LeaderWork : public ::testing::Test {
 
   void start_a_frame() {
     farm.set_units_per_second(200);
-    frame = farm.submit(1, kFrame);
+    frame = farm.submit(1, kLedFrame);
     farm.run_for(8s);
     farm.take_cost();
   }
@@ -51,7 +51,7 @@ class LeaderWork : public ::testing::Test {
 };
 
 TEST_F(LeaderWork, FinishedJobsAddNothingToThePlansOfADeathOrAJoin) {
-  farm.add_finished_jobs(kFinishedJobs, kFrame);
+  farm.add_finished_jobs(kFinishedJobs, kLedFrame);
   start_a_frame();
   farm.power_off_worker(7);
   farm.add_worker();
@@ -61,7 +61,7 @@ TEST_F(LeaderWork, FinishedJobsAddNothingToThePlansOfADeathOrAJoin) {
 }
 
 TEST_F(LeaderWork, EveryFinishedImageGetsItsSecondCopyBackThroughAnElection) {
-  farm.add_finished_jobs(kFinishedJobs, kFrame);
+  farm.add_finished_jobs(kFinishedJobs, kLedFrame);
   start_a_frame();
   farm.power_off_worker(7);
   farm.run_for(kRestartTime - 500ms);
@@ -74,12 +74,12 @@ TEST_F(LeaderWork, EveryFinishedImageGetsItsSecondCopyBackThroughAnElection) {
 }
 
 TEST_F(LeaderWork, ANewLeaderReadsAndHearsLittleOfFinishedJobsAtOnce) {
-  farm.add_finished_jobs(kFinishedJobs, kFrame);
+  farm.add_finished_jobs(kFinishedJobs, kLedFrame);
   start_a_frame();
   farm.power_off_leader();
   const pb::JobInfo oldest = farm.job(1);
   EXPECT_THAT(oldest.lost_tiles(), ::testing::IsEmpty());
-  EXPECT_THAT(oldest.counts(), ::testing::Each(kFrame.samples));
+  EXPECT_THAT(oldest.counts(), ::testing::Each(kLedFrame.samples));
   const LoopCost cost = farm.take_cost();
   EXPECT_LT(cost.etcd_bytes_read, kFinishedJobs * 1024);
   EXPECT_LT(farm.workers()[0]->tally().most_reports_in_a_heartbeat, 200);

@@ -211,7 +211,7 @@ TEST_F(MovedStore, WhatAWorkerPutsInAnotherCopyDoesNotCount) {
   run_for(1min);
   ASSERT_TRUE(finishes(order(scene), 2min));
   EXPECT_TRUE(has_image(bucket_, orders_.back()));
-  EXPECT_THAT(ask_about_the_farm().store().trouble(), testing::HasSubstr(stray.name));
+  EXPECT_THAT(ask_about_the_farm().store().trouble(), ::testing::HasSubstr(stray.name));
 
   farm_.connect_to_store = nullptr;
   restart(stray);

@@ -10,7 +10,7 @@ namespace {
 
 constexpr size_t kLeastWaiting = 64;
 constexpr size_t kWaitingPerCorner = 4;
-constexpr size_t kPointsAtOnce = 2048;
+constexpr size_t kScenePointsAtOnce = 2048;
 constexpr int kNearCorners = 32;
 
 // In the time that it takes to look at one point.
@@ -109,9 +109,9 @@ Hull SceneHull::finish() {
   outside_.add(bytes_of(inner_->corners));
   const uint64_t count = outside_.size() / sizeof(LatticePoint);
   const ConvexHull::Scan scan = [&](const auto& take) {
-    for (uint64_t first = 0; first < count; first += kPointsAtOnce) {
+    for (uint64_t first = 0; first < count; first += kScenePointsAtOnce) {
       take(outside_.read<LatticePoint>(first * sizeof(LatticePoint),
-                                       min<uint64_t>(kPointsAtOnce, count - first)));
+                                       min<uint64_t>(kScenePointsAtOnce, count - first)));
     }
   };
   std::vector<LatticePoint> corners = ConvexHull(scan).corners();

@@ -7,12 +7,12 @@ namespace ferry {
 namespace {
 
 // What corners must have in common to be welded.
-struct WholeVertex {
+struct WholeMovingVertex {
   MovingVertex vertex;
   std::array<Vec2f, 2> uvs;
 };
 
-struct ChunkTriangle {
+struct ChunkMovingTriangle {
   std::array<uint16_t, 3> vertices;
   uint16_t material;
   uint64_t mesh;
@@ -21,7 +21,8 @@ struct ChunkTriangle {
 };
 
 template <typename Number>
-std::array<Number, 3> welded(const LooseMovingTriangle& loose, Numbering<WholeVertex>& vertices) {
+std::array<Number, 3> welded(const LooseMovingTriangle& loose,
+                             Numbering<WholeMovingVertex>& vertices) {
   const auto vertex = [&](int k) {
     const MovingVertex keys{
         {{{loose.corners[k], loose.normals[0][k]}, {loose.ends[k], loose.normals[1][k]}}}};
@@ -73,16 +74,16 @@ Box box_of(const LooseMovingTriangle& triangle) {
 void store(std::span<const LooseMovingTriangle* const> triangles, RegionDraft& draft) {
   auto& motion = draft.contents.motion;
   motion.triangles.reserve(triangles.size());
-  Numbering<WholeVertex> vertices(triangles.size());
+  Numbering<WholeMovingVertex> vertices(triangles.size());
   for (const LooseMovingTriangle* loose : triangles) {
     const auto [surface, index] = draft.name(loose->mesh, loose->index, loose->material);
     motion.triangles.push_back({welded<uint32_t>(*loose, vertices), surface, index, loose->span});
   }
-  const std::vector<WholeVertex>& all = vertices.records();
+  const std::vector<WholeMovingVertex>& all = vertices.records();
   motion.vertices.resize(all.size());
-  std::ranges::transform(all, motion.vertices.begin(), &WholeVertex::vertex);
+  std::ranges::transform(all, motion.vertices.begin(), &WholeMovingVertex::vertex);
   for (size_t set = 0; set < motion.uvs.size(); ++set) {
-    const auto uv_of = [&](const WholeVertex& whole) { return whole.uvs[set]; };
+    const auto uv_of = [&](const WholeMovingVertex& whole) { return whole.uvs[set]; };
     if (std::ranges::count(all, Vec2f{}, uv_of) == std::ssize(all)) continue;
     motion.uvs[set].resize(all.size());
     std::ranges::transform(all, motion.uvs[set].begin(), uv_of);
@@ -126,8 +127,8 @@ void arrange(std::type_identity<LooseMovingTriangle>, Bvh tree, RegionDraft& dra
 
 void write_chunk(std::span<const LooseMovingTriangle> triangles, Numbering<uint64_t>& materials,
                  SectionWriter& writer) {
-  Numbering<WholeVertex> vertices(triangles.size());
-  std::vector<ChunkTriangle> records;
+  Numbering<WholeMovingVertex> vertices(triangles.size());
+  std::vector<ChunkMovingTriangle> records;
   for (const LooseMovingTriangle& loose : triangles) {
     records.push_back({welded<uint16_t>(loose, vertices),
                        static_cast<uint16_t>(materials(loose.material)), loose.mesh, loose.index,
@@ -138,8 +139,8 @@ void write_chunk(std::span<const LooseMovingTriangle> triangles, Numbering<uint6
 }
 
 void read_chunk(SectionReader& reader, std::vector<LooseMovingTriangle>& triangles) {
-  const auto vertices = reader.next<WholeVertex>();
-  const auto records = reader.next<ChunkTriangle>();
+  const auto vertices = reader.next<WholeMovingVertex>();
+  const auto records = reader.next<ChunkMovingTriangle>();
   reader.require(records.size() <= kMaxChunkItems, "it has too many triangles");
   for (const auto& [vertex, uvs] : vertices) {
     for (size_t i = 0; i < 2; ++i) {
@@ -148,7 +149,7 @@ void read_chunk(SectionReader& reader, std::vector<LooseMovingTriangle>& triangl
     }
   }
   triangles.reserve(records.size());
-  for (const ChunkTriangle& record : records) {
+  for (const ChunkMovingTriangle& record : records) {
     reader.require(std::ranges::max(record.vertices) < vertices.size() && record.span.moves() &&
                        record.span.is_sound(),
                    "a triangle names what is not there");

@@ -13,7 +13,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-constexpr auto kPollPeriod = 200ms;
+constexpr auto kDrainPollPeriod = 200ms;
 constexpr auto kReportPeriod = 2s;
 
 struct MembershipOptions {
@@ -56,7 +56,7 @@ void await_drain(FarmClient& farm, const MembershipOptions& options) {
   const OnInterruption note = say_if_interrupted(fmt::format(
       "The drain goes on. {} ends it.", options.farm.suggest("drain --undo " + options.worker)));
   std::string last_need;
-  for (FarmClient::Clock::time_point next_report;; std::this_thread::sleep_for(kPollPeriod)) {
+  for (FarmClient::Clock::time_point next_report;; std::this_thread::sleep_for(kDrainPollPeriod)) {
     const pb::WorkerInfo worker = look_up_worker(farm, options);
     if (worker.drained()) return;
     if (!worker.draining()) throw Failure("the drain of {} was undone", worker.name());

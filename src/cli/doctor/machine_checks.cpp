@@ -24,7 +24,7 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr rlim_t kLeastOpenFiles = 8192;
-constexpr uint64_t kLowDisk = kGigabyte;
+constexpr uint64_t kLowLocalDisk = kGigabyte;
 // A preview waits for two workers' syncs and then etcd's, and etcd's heartbeat is 100 ms.
 constexpr double kSlowSync = 0.05;
 constexpr size_t kSyncs = 9;
@@ -144,7 +144,7 @@ void check_disk(const fs::path& folder, Findings& findings) try {
   const double sync = seconds_to_sync(there);
   const uint64_t free = fs::space(there).available;
   const std::string space = fmt::format("{} has {} free", there.string(), format_size(free));
-  if (free < kLowDisk) {
+  if (free < kLowLocalDisk) {
     findings.warning("disk", space, "Make room; docs/operations.md says how much");
   } else {
     findings.fine("disk", space);

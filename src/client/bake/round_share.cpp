@@ -5,7 +5,7 @@ namespace {
 
 constexpr std::chrono::seconds kAnnouncementPeriod{2};
 
-enum Step { kGeometry, kImages };
+enum RoundStep { kGeometry, kImages };
 
 std::vector<size_t> tasks_of(const Dealt& dealt) {
   std::vector<size_t> tasks;

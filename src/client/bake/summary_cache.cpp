@@ -18,7 +18,7 @@ constexpr size_t kLanes = 8;
 constexpr auto kListingPeriod = 2s;
 // A worker that is up may be busy, or be about to be called down.
 constexpr auto kPatience = 5s;
-constexpr auto kRetryPause = 100ms;
+constexpr auto kSummaryRetryPause = 100ms;
 
 // It starts the first piece.
 struct Header {
@@ -126,7 +126,7 @@ std::optional<pb::ApiResponse> SummaryCache::ask(uint32_t shard, const pb::Cache
     request.mutable_bake()->set_worker(holder_of(shard, tries > 0));
     pb::ApiResponse response = farm_.ask(request);
     if (response.status() == pb::ApiResponse::OK) return response;
-    std::this_thread::sleep_for(kRetryPause);
+    std::this_thread::sleep_for(kSummaryRetryPause);
   }
   return std::nullopt;
 }
@@ -134,7 +134,7 @@ std::optional<pb::ApiResponse> SummaryCache::ask(uint32_t shard, const pb::Cache
 uint32_t SummaryCache::holder_of(uint32_t shard, bool is_in_doubt) {
   const std::lock_guard lock(mutex_);
   const auto age = FarmClient::Clock::now() - listed_at_;
-  if (workers_.empty() || age > kListingPeriod || (is_in_doubt && age > kRetryPause)) {
+  if (workers_.empty() || age > kListingPeriod || (is_in_doubt && age > kSummaryRetryPause)) {
     pb::ApiRequest request;
     request.mutable_find_baked();
     const pb::ApiResponse response = farm_.call(request);

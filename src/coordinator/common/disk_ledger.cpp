@@ -180,14 +180,14 @@ void DiskLedger::confirm_shortage(const std::string& subject, Workers workers) {
 }
 
 std::vector<double> DiskLedger::rooms_for_jobs(Workers workers, Measure measure) const {
-  struct Sum {
+  struct RoomSum {
     double workers = 0;
     double freed = 0;
   };
-  std::unordered_map<uint64_t, Sum> sums;
+  std::unordered_map<uint64_t, RoomSum> sums;
   for (const WorkerNumber worker : workers) {
     const Disk& disk = disks_[worker];
-    Sum& sum = sums[disk.volume];
+    RoomSum& sum = sums[disk.volume];
     ++sum.workers;
     if (measure == Measure::kWithoutImages) sum.freed += static_cast<double>(disk.tiles);
     if (measure == Measure::kWithoutData) sum.freed += static_cast<double>(disk.used);
@@ -197,7 +197,7 @@ std::vector<double> DiskLedger::rooms_for_jobs(Workers workers, Measure measure)
   std::vector<double> rooms;
   for (const WorkerNumber worker : workers) {
     const Disk& disk = disks_[worker];
-    const Sum& sum = sums[disk.volume];
+    const RoomSum& sum = sums[disk.volume];
     double free = measure == Measure::kSpare ? unpromised(worker) : free_now(worker) + sum.freed;
     if (measure == Measure::kWholeVolume)
       free = disk.size > 0 ? static_cast<double>(disk.size) : kLargestDisk;

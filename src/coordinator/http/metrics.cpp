@@ -15,7 +15,7 @@ namespace ferry {
 namespace {
 
 // The metrics of one scrape. Values given under the same name and labels add up.
-class Page {
+class MetricsPage {
  public:
   using Labels = prometheus::Labels;
 
@@ -48,8 +48,8 @@ class Page {
 
 std::string hex(uint64_t kernel) { return fmt::format("{:016x}", kernel); }
 
-void add_links(const std::string& node, const Page::Labels& labels, const pb::LinkMetrics& links,
-               Page& page) {
+void add_links(const std::string& node, const MetricsPage::Labels& labels,
+               const pb::LinkMetrics& links, MetricsPage& page) {
   page.counter(node + "_broken_links_total", labels, links.broken_links(),
                "Links that it had made, and that stalled or were closed by their peer.");
   page.counter(node + "_failed_dials_total", labels, links.failed_dials(),
@@ -58,7 +58,7 @@ void add_links(const std::string& node, const Page::Labels& labels, const pb::Li
                "Its messages that had not reached their peer's machine after a second.");
 }
 
-void add_coordinator(const pb::CoordinatorInfo& self, Page& page) {
+void add_coordinator(const pb::CoordinatorInfo& self, MetricsPage& page) {
   page.gauge("ferry_coordinator_info", {{"name", self.name()}, {"kernel", hex(self.kernel())}}, 1,
              "Its name, and its program's kernel probe.");
   page.gauge("ferry_leader", {}, self.term() != 0, "Whether this coordinator leads.");
@@ -77,8 +77,8 @@ void add_coordinator(const pb::CoordinatorInfo& self, Page& page) {
   }
 }
 
-void add_worker(const pb::WorkerInfo& worker, Page& page) {
-  const Page::Labels name{{"worker", worker.name()}};
+void add_worker(const pb::WorkerInfo& worker, MetricsPage& page) {
+  const MetricsPage::Labels name{{"worker", worker.name()}};
   page.gauge("ferry_worker_up", {{"worker", worker.name()}, {"domain", worker.domain()}},
              worker.up(), "Whether the leader counts on it.");
   if (worker.up() || worker.disk_hangs()) {
@@ -116,8 +116,8 @@ void add_worker(const pb::WorkerInfo& worker, Page& page) {
   add_links("ferry_worker", name, metrics.links(), page);
 }
 
-void add_scene(const pb::SceneInfo& scene, Page& page) {
-  const Page::Labels name{{"scene", scene.name()}, {"id", scene.id()}};
+void add_scene(const pb::SceneInfo& scene, MetricsPage& page) {
+  const MetricsPage::Labels name{{"scene", scene.name()}, {"id", scene.id()}};
   page.gauge("ferry_scene_held", name, scene.held(), "Whether the farm has all of it.");
   page.gauge("ferry_scene_bytes", name, scene.geometry_bytes() + scene.texture_bytes(),
              "Of one copy.");
@@ -130,7 +130,7 @@ void add_scene(const pb::SceneInfo& scene, Page& page) {
   page.gauge("ferry_scene_regions_lost", name, scene.lost_regions(), "That have none.");
 }
 
-void add_queue(const pb::FarmInfo& farm, double now, Page& page) {
+void add_queue(const pb::FarmInfo& farm, double now, MetricsPage& page) {
   constexpr const char* kHelp = "Unfinished jobs.";
   const std::set unfinished{pb::JobInfo::QUEUED, pb::JobInfo::RUNNING, pb::JobInfo::PAUSED};
   for (const auto state : unfinished)
@@ -152,7 +152,7 @@ void add_queue(const pb::FarmInfo& farm, double now, Page& page) {
   page.gauge("ferry_oldest_queued_job_seconds", {}, longest_wait, "Since it was submitted.");
 }
 
-void add_room(const pb::RoomInfo& room, Page& page) {
+void add_room(const pb::RoomInfo& room, MetricsPage& page) {
   page.gauge("ferry_jobs_limit", {}, room.most_unfinished_jobs(),
              "The most unfinished jobs that it takes.");
   page.gauge("ferry_image_bytes", {}, room.image_bytes(),
@@ -160,13 +160,13 @@ void add_room(const pb::RoomInfo& room, Page& page) {
   page.gauge("ferry_image_limit_bytes", {}, room.most_image_bytes(), "The most that it keeps.");
 }
 
-void add_store(const pb::StoreInfo& store, Page& page) {
+void add_store(const pb::StoreInfo& store, MetricsPage& page) {
   page.gauge("ferry_store_trouble", {}, store.trouble().empty() ? 0 : 1,
              "Whether some node cannot use the store.");
   page.gauge("ferry_store_blob_bytes", {}, store.blob_bytes(), "Of scenes and shots in the store.");
 }
 
-void add_logbook(const pb::Logbook& logbook, Page& page) {
+void add_logbook(const pb::Logbook& logbook, MetricsPage& page) {
   for (const auto& [ending, count] : {std::pair("done", logbook.done()),
                                       {"cancelled", logbook.cancelled()},
                                       {"failed", logbook.failed()}})
@@ -185,7 +185,7 @@ void add_logbook(const pb::Logbook& logbook, Page& page) {
 
 std::string metrics_page(const pb::ApiResponse& answer) {
   const pb::CoordinatorInfo& coordinator = answer.coordinator();
-  Page page;
+  MetricsPage page;
   add_coordinator(coordinator, page);
   if (!coordinator.has_farm()) return page.text();
   const pb::FarmInfo& farm = coordinator.farm();

@@ -12,7 +12,7 @@ namespace {
 constexpr District kLitDistrict = {{-2, -8}, {9, 3}};
 // Only the lots from this row to the sea are near enough for their windows' frames to show.
 constexpr int kFirstNearRow = -1;
-constexpr auto kRooms =
+constexpr auto kLitRooms =
     std::to_array<Rgb>({{2.4f, 1.1f, 0.3f}, {1.3f, 0.48f, 0.11f}, {2.2f, 1.3f, 0.5f}});
 
 class DuskLighter {
@@ -43,7 +43,7 @@ class DuskLighter {
     }
     for (const Pane& pane : model.panes()) {
       if (can_be_seen(pane, is_near) && random.chance(is_in_port ? 1 : lit_share))
-        shot_.lights.push_back(lit_window(pane, pick(kRooms, random)));
+        shot_.lights.push_back(lit_window(pane, pick(kLitRooms, random)));
     }
   }
 

@@ -158,7 +158,8 @@ struct Target {
 };
 
 // Gives nothing for a channel that Ferry does not play, and reports it if that could be seen.
-std::optional<Target> target_of(const Document& document, const Json& json, Warnings& warnings) {
+std::optional<Target> animation_target_of(const Document& document, const Json& json,
+                                          Warnings& warnings) {
   static const std::regex kOfNode(fmt::format(
       R"(/nodes/(0|[1-9]\d{{0,8}})/(translation|rotation|scale|weights|{}))", Animation::kVisible));
   static const std::regex kOfLook(
@@ -204,7 +205,7 @@ Animation::Animation(const Document& document, const ImportOptions& options, War
   const double exposure = options.shutter.value_or(0) / options.frames_per_second;
   const auto is_taken = [&](const Json& channel) {
     Warnings unheard;
-    const std::optional<Target> target = target_of(document, channel["target"], unheard);
+    const std::optional<Target> target = animation_target_of(document, channel["target"], unheard);
     return target && values_.contains(target->pointer);
   };
   for (const Json& animation : animations) {
@@ -216,7 +217,8 @@ Animation::Animation(const Document& document, const ImportOptions& options, War
     }
     Values own;
     for (const Json& channel : animation["channels"].elements()) {
-      const std::optional<Target> target = target_of(document, channel["target"], warnings);
+      const std::optional<Target> target =
+          animation_target_of(document, channel["target"], warnings);
       if (!target) continue;
       const Sampler sampler(document, channel["sampler"].element_of(animation["samplers"]),
                             target->property);

@@ -9,7 +9,7 @@
 namespace ferry::gltf {
 namespace {
 
-constexpr uint64_t kMaxStride = 256;
+constexpr uint64_t kMaxPackedStride = 256;
 
 // Unfolds unit vectors from an octahedron. The library would do so with an approximate reciprocal
 // square root, whose bits differ between makers of CPUs.
@@ -51,7 +51,7 @@ ByteSource decode_meshopt(const Json& extension, const ByteSource& compressed,
   const uint64_t stride = extension["byteStride"].integer();
   const bool is_index_size = stride == 2 || stride == 4;
   decltype(&meshopt_decodeVertexBuffer) decode = nullptr;
-  if (mode == "ATTRIBUTES" && stride % 4 == 0 && stride > 0 && stride <= kMaxStride) {
+  if (mode == "ATTRIBUTES" && stride % 4 == 0 && stride > 0 && stride <= kMaxPackedStride) {
     decode = meshopt_decodeVertexBuffer;
   } else if (mode == "TRIANGLES" && is_index_size && count % 3 == 0) {
     decode = meshopt_decodeIndexBuffer;

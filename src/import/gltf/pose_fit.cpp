@@ -3,7 +3,7 @@
 namespace ferry::gltf {
 namespace {
 
-constexpr uint32_t kRunLength = 512;
+constexpr uint32_t kPointsInARun = 512;
 constexpr uint32_t kMostRuns = 32;
 // Shares of how far the points go, and of the mesh's size. A miss counts if it is above both.
 constexpr float kCloseOfTravel = 0.01f;
@@ -17,9 +17,9 @@ constexpr float kFarOfSize = 0.05f;
 void PoseFit::add(std::span<const Primitive> poses, std::span<const Vec3f> shifts) {
   FERRY_ASSERT(poses.size() == kSpans + 1);
   const uint64_t triangles = poses[0].triangle_count();
-  const uint64_t step = max<uint64_t>(kRunLength, triangles / kMostRuns);
+  const uint64_t step = max<uint64_t>(kPointsInARun, triangles / kMostRuns);
   for (uint64_t first = 0; first < triangles; first += step) {
-    const auto count = static_cast<uint32_t>(min<uint64_t>(kRunLength, triangles - first));
+    const auto count = static_cast<uint32_t>(min<uint64_t>(kPointsInARun, triangles - first));
     std::vector<std::vector<Vec3f>> keys;
     for (size_t key = 0; key <= kSpans; ++key) {
       keys.push_back(poses[key].read(static_cast<uint32_t>(first), count).positions);

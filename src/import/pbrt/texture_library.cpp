@@ -7,7 +7,7 @@
 namespace ferry::pbrt {
 namespace {
 
-constexpr int kMaxDepth = 32;
+constexpr int kMaxTextureDepth = 32;
 constexpr uint64_t kPatternMemory = 450;  // With its loader.
 constexpr uint64_t kMaxSteps = 256;
 constexpr std::string_view kResampled =
@@ -89,7 +89,7 @@ Texture TextureLibrary::named(const std::string& name, const Place& place, Textu
   if (!statement) place.fail("the texture \"{}\" is not defined", printable(name));
   if (const auto found = built_.find({statement, use}); found != built_.end()) return found->second;
 
-  if (++depth_ > kMaxDepth) {
+  if (++depth_ > kMaxTextureDepth) {
     place.fail("the texture \"{}\" is made from itself, or nested too deeply", printable(name));
   }
   const Texture texture = build(*statement, use);

@@ -8,21 +8,19 @@
 namespace ferry::usd {
 namespace {
 
-using nlohmann::json;
-
 constexpr size_t kLongestText = 80;
 
-json describe(const std::optional<SourceSpace>& space) {
+nlohmann::json describe(const std::optional<SourceSpace>& space) {
   const std::optional<Matrix3d> matrix = space ? space->to_rec709() : std::nullopt;
   if (!space || !matrix) return nullptr;
   const auto& [x, y, z] = *matrix;
-  json primaries = {{x.x, y.x, z.x}, {x.y, y.y, z.y}, {x.z, y.z, z.z}};
+  nlohmann::json primaries = {{x.x, y.x, z.x}, {x.y, y.y, z.y}, {x.z, y.z, z.z}};
   if (space->has_primaries(kRec709Primaries)) primaries = "rec709";
   if (space->has_primaries(kAp1Primaries)) primaries = "ap1";
   return {{"gamma", space->curve.gamma}, {"bias", space->curve.bias}, {"primaries", primaries}};
 }
 
-json describe_image(const Json& file) {
+nlohmann::json describe_image(const Json& file) {
   try {
     const ImageHeader header = probe_image(open_file(file));
     return {{"space", describe(header.space)},
@@ -35,7 +33,7 @@ json describe_image(const Json& file) {
   }
 }
 
-json answer(const Json& question) {
+nlohmann::json answer(const Json& question) {
   if (const Json file = question["file"]) return describe_image(file);
   if (const Json name = question["name"]) return describe(find_source_space(name.text()));
   if (const Json steps = question["steps"]) {
@@ -57,7 +55,7 @@ json answer(const Json& question) {
 }  // namespace
 
 std::string answer_to(const Json& question) {
-  return answer(question).dump(-1, ' ', true, json::error_handler_t::replace) + '\n';
+  return answer(question).dump(-1, ' ', true, nlohmann::json::error_handler_t::replace) + '\n';
 }
 
 }  // namespace ferry::usd

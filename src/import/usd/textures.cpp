@@ -16,7 +16,7 @@ Wrap wrap_of(const Json& mode) {
                              {"black", Wrap::kClamp}});
 }
 
-UvTransform transform_of(const Json& json) {
+UvTransform uv_transform_of(const Json& json) {
   const auto column = [&](size_t index) {
     return Vec2f{static_cast<float>(json.at(2 * index).number()),
                  static_cast<float>(json.at(2 * index + 1).number())};
@@ -86,7 +86,7 @@ Layer Textures::read(const Json& json, TextureUse use) {
 
 Texture Textures::read_image(const Json& image) {
   const Json file = image["file"];
-  Texture texture{Rgb::gray(1), read_pattern(file, image), transform_of(image["transform"])};
+  Texture texture{Rgb::gray(1), read_pattern(file, image), uv_transform_of(image["transform"])};
   // A set's tiles are always clamped, and sets must be `aligned` whatever their wrap.
   if (!file["tiles"]) texture.wrap = wrap_of(image["wraps"].at(0));
   return texture;

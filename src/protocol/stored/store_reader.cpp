@@ -11,8 +11,8 @@ namespace {
 using Status = ObjectStore::Status;
 
 // What seems missing or damaged is read again before it is doubted.
-constexpr uint32_t kAttempts = 4;
-constexpr Duration kFirstPause = 50ms;
+constexpr uint32_t kReadAttempts = 4;
+constexpr Duration kFirstReadPause = 50ms;
 
 // Returns nothing if a state is damaged. `tiles` are those that the bytes have.
 std::optional<pb::Response> answer_from(ByteView bytes, std::span<const Pack::Tile> tiles,
@@ -155,9 +155,9 @@ void StoreReader::read_tiles(const Shared& call, const Pack& pack) {
 }
 
 void StoreReader::fail(const Shared& call, const ObjectStore::Answer& answer) {
-  if (++call->failures < kAttempts && answer.status == Status::kMissing &&
+  if (++call->failures < kReadAttempts && answer.status == Status::kMissing &&
       runtime_.now() - call->made_at < kSlowCallTimeout)
-    return runtime_.after(backed_off(kFirstPause, call->failures - 1),
+    return runtime_.after(backed_off(kFirstReadPause, call->failures - 1),
                           [this, call] { attempt(call); });
   if (answer.status == Status::kMissing) doubt(call->address);
   if (const auto part = StoreKeys::part_at(key_at(call->address));

@@ -26,13 +26,13 @@ std::map<int, const Json*> read_keys(const Json& keys, const Place& place) {
 }
 
 // How the numbers under a name get from one key to the next.
-enum class Course { kEven, kWhole, kStep };
+enum class Interpolation { kEven, kWhole, kStep };
 
-Course course_of(std::string_view name) {
+Interpolation interpolation_of(std::string_view name) {
   constexpr std::string_view kWholeNumbers[] = {"resolution",     "spp",  "bounces", "hair_bounces",
                                                 "volume_bounces", "seed", "crop",    "overscan"};
-  if (name == "triangles") return Course::kStep;
-  return std::ranges::count(kWholeNumbers, name) > 0 ? Course::kWhole : Course::kEven;
+  if (name == "triangles") return Interpolation::kStep;
+  return std::ranges::count(kWholeNumbers, name) > 0 ? Interpolation::kWhole : Interpolation::kEven;
 }
 
 // A number counts as three of itself, as a grey does for a colour.
@@ -51,9 +51,9 @@ bool can_move(const Json& from, const Json& to) {
 }
 
 // `past` frames after `from`, of the `span` that it takes to reach `to`.
-Json between(const Json& from, const Json& to, double past, double span, Course course) {
+Json between(const Json& from, const Json& to, double past, double span, Interpolation course) {
   if (from == to) return from;
-  if (course == Course::kWhole && from.is_number_unsigned() && to.is_number_unsigned()) {
+  if (course == Interpolation::kWhole && from.is_number_unsigned() && to.is_number_unsigned()) {
     // A double could not hold a large seed, so only the step is one.
     const auto first = from.get<uint64_t>();
     const auto last = to.get<uint64_t>();
@@ -69,7 +69,7 @@ Json between(const Json& from, const Json& to, double past, double span, Course 
   return list;
 }
 
-Json value_at(const Json& keys, double frame, const Place& place, Course course) {
+Json value_at(const Json& keys, double frame, const Place& place, Interpolation course) {
   const std::map<int, const Json*> by_frame = read_keys(keys, place);
   const auto after =
       by_frame.upper_bound(static_cast<int>(std::floor(clamp(frame, -0x1p31, 0x1p31 - 1))));
@@ -79,7 +79,7 @@ Json value_at(const Json& keys, double frame, const Place& place, Course course)
   const bool moves = can_move(*value, *after->second);
   if (!moves && (value->is_number() || after->second->is_number()))
     place.fail("must all be of one kind");
-  if (!moves || course == Course::kStep) return *value;
+  if (!moves || course == Interpolation::kStep) return *value;
   return between(*value, *after->second, frame - start, 1.0 * after->first - start, course);
 }
 
@@ -105,7 +105,7 @@ struct Moment {
   double offset;
 };
 
-Json settle(const Json& json, Moment moment, const Place& place, Course course) {
+Json settle(const Json& json, Moment moment, const Place& place, Interpolation course) {
   if (is_keyed(json)) {
     const Place keys = place / "keys";
     return value_at(json["keys"], moment.reached_by(json["keys"], keys), keys, course);
@@ -117,7 +117,7 @@ Json settle(const Json& json, Moment moment, const Place& place, Course course) 
       settled.push_back(settle(json[i], moment, place[i], course));
   } else {
     for (auto item = json.begin(); item != json.end(); ++item)
-      settled[item.key()] = settle(*item, moment, place / item.key(), course_of(item.key()));
+      settled[item.key()] = settle(*item, moment, place / item.key(), interpolation_of(item.key()));
   }
   return settled;
 }
@@ -129,7 +129,7 @@ Json at_frame(const Json& json, double frame, const Place& place) {
 }
 
 Json near_frame(const Json& json, double frame, double offset, const Place& place) {
-  return settle(json, {frame, offset}, place, Course::kEven);
+  return settle(json, {frame, offset}, place, Interpolation::kEven);
 }
 
 Json pose_in(const Json& record) {

@@ -8,7 +8,7 @@
 namespace ferry {
 namespace {
 
-constexpr double kLeastSine = 1e-6;
+constexpr double kLeastSineOfAPose = 1e-6;
 
 struct Surface {
   explicit Surface(const MeshShape& mesh) {
@@ -29,7 +29,7 @@ struct Surface {
 // Both have unit length. Two reflections make a turn.
 Matrix3d shortest_turn(Vec3d from, Vec3d to) {
   const Vec3d halfway =
-      length(from + to) > kLeastSine ? normalize(from + to) : Aim(from, {0, 1, 0}).right;
+      length(from + to) > kLeastSineOfAPose ? normalize(from + to) : Aim(from, {0, 1, 0}).right;
   const auto turned = [&](Vec3d v) {
     v = v - from * (2 * dot(v, from));
     return v - halfway * (2 * dot(v, halfway));
@@ -56,7 +56,7 @@ void face_mesh_toward(Vec3d direction, Light& light) {
   const Vec3d from = surface.is_closed() ? aim : normalize(surface.facing);
   const Vec3d to = normalize(direction);
   transform_mesh(shortest_turn(from, to), light);
-  if (length(aim - from) < kLeastSine) axis = to;
+  if (length(aim - from) < kLeastSineOfAPose) axis = to;
 }
 
 void give_mesh_a_radius(double radius, Light& light) {

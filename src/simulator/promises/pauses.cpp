@@ -6,7 +6,7 @@ namespace ferry::simulator {
 namespace {
 
 // The rule is checked only once nothing has changed for this long.
-constexpr Duration kGrace = 15s;
+constexpr Duration kPauseGrace = 15s;
 
 class Pauses final : public Promise {
  public:
@@ -40,11 +40,11 @@ class Pauses final : public Promise {
       watched_.erase(exchange.order->key);
       return;
     }
-    if (truth_.nemesis.calm() < kGrace + (now - exchange.asked)) return;
+    if (truth_.nemesis.calm() < kPauseGrace + (now - exchange.asked)) return;
 
-    if (paused && exchange.asked - watch.last_lacked_a_blob > kGrace)
+    if (paused && exchange.asked - watch.last_lacked_a_blob > kPauseGrace)
       throw Violation("job {} is paused, and lacks nothing: {}", job->job(), job->reason());
-    if (exchange.asked - watch.last_had_regions > kGrace && exchange.request.has_job()) {
+    if (exchange.asked - watch.last_had_regions > kPauseGrace && exchange.request.has_job()) {
       if (job->state() != pb::JobInfo::PAUSED)
         throw Violation("job {} has lost a region, and is not paused", job->job());
       truth_.sightings.note(Sighting::kLongPause);

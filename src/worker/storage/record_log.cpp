@@ -10,13 +10,13 @@ namespace ferry {
 namespace {
 
 constexpr const char* kFolder = "records";
-constexpr const char* kDraft = "records/draft";
-constexpr uint64_t kBlockBytes = 4 * kKilobyte;
+constexpr const char* kLogDraft = "records/draft";
+constexpr uint64_t kLogBlockBytes = 4 * kKilobyte;
 constexpr uint64_t kPageBytes = kMegabyte;
 constexpr uint64_t kLeastBytes = kMegabyte;
 constexpr uint64_t kShareOfRoom = 16;  // One part in so many.
 
-uint64_t in_blocks(uint64_t bytes) { return (bytes / kBlockBytes + 1) * kBlockBytes; }
+uint64_t in_blocks(uint64_t bytes) { return (bytes / kLogBlockBytes + 1) * kLogBlockBytes; }
 
 Bytes encode(const pb::RecordCopies& copies) {
   const std::string text = copies.SerializeAsString();
@@ -94,10 +94,10 @@ void RecordLog::write_next() {
       Runtime::Pool::kDisk,
       [&disk = disk_, bytes, free_bytes, name = file.name()] {
         *free_bytes = disk.space().free_bytes;
-        disk.remove(kDraft);
-        disk.write_at(kDraft, 0, *bytes);
-        disk.verify(kDraft, 0, *bytes);
-        disk.commit(kDraft, name);
+        disk.remove(kLogDraft);
+        disk.write_at(kLogDraft, 0, *bytes);
+        disk.verify(kLogDraft, 0, *bytes);
+        disk.commit(kLogDraft, name);
       },
       [this, file, free_bytes, waiters = std::exchange(waiters_, {})](const std::string& error) {
         is_writing_ = false;

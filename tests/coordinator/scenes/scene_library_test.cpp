@@ -100,7 +100,7 @@ Election::Entries with_older_versions(int count, uint32_t regions) {
   pb::SceneRecord record;
   record.ParseFromString(entries.at(HeldScene::kPrefix + LeaderParts::scene_id()));
   record.set_regions(regions);
-  encode_placement(Placement(regions, {0, 1}), record);
+  encode_placement(ferry::Placement(regions, {0, 1}), record);
   for (int version = 1; version <= count; ++version) {
     const BlobId id = BlobId::of(bytes_of(std::to_string(version)));
     *record.mutable_index() = blob_ref(id, 1000);

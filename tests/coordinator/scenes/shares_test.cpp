@@ -15,10 +15,10 @@ using ::testing::ElementsAre;
 
 constexpr uint64_t kSceneBytes = 100 * kMegabyte;
 
-bool always(WorkerNumber) { return true; }
+bool any_worker(WorkerNumber) { return true; }
 
-Placement on_three_workers() {
-  Placement placement;
+ferry::Placement on_three_workers() {
+  ferry::Placement placement;
   for (uint32_t region = 0; region < 120; ++region) {
     const uint32_t first = region / 40;
     placement.push_back({static_cast<WorkerNumber>(first),
@@ -28,10 +28,10 @@ Placement on_three_workers() {
 }
 
 // Returns how many regions moved.
-size_t settle(Placement& placement, const Membership& membership) {
+size_t settle(ferry::Placement& placement, const Membership& membership) {
   size_t all = 0;
   for (int round = 0; round < 8; ++round) {
-    const Placement before = placement;
+    const ferry::Placement before = placement;
     const std::vector<uint64_t> sizes(placement.size(), kSceneBytes / placement.size());
     const size_t moves = level_shares(placement, sizes, membership);
     if (moves == 0) return all;
@@ -42,7 +42,7 @@ size_t settle(Placement& placement, const Membership& membership) {
       };
       mend_holders(placement[region], region, kMegabyte, membership, true, had_it);
       EXPECT_EQ(std::ranges::count_if(placement[region], had_it), 2) << "a copy went too soon";
-      mend_holders(placement[region], region, kMegabyte, membership, true, always);
+      mend_holders(placement[region], region, kMegabyte, membership, true, any_worker);
       EXPECT_EQ(placement[region].size(), 2);
       EXPECT_EQ(membership.copies_among(placement[region]), 2);
     }
@@ -51,7 +51,7 @@ size_t settle(Placement& placement, const Membership& membership) {
   return all;
 }
 
-std::vector<int> count_by_worker(const Placement& placement, size_t rank, size_t workers) {
+std::vector<int> count_by_worker(const ferry::Placement& placement, size_t rank, size_t workers) {
   std::vector<int> counts(workers);
   for (const Holders& holders : placement) ++counts[holders[rank]];
   return counts;
@@ -61,7 +61,7 @@ TEST(Shares, ComeToRestWhenThereAreFewerRegionsThanWorkers) {
   for (size_t workers = 15; workers <= 22; ++workers) {
     std::vector<std::string> domains;
     while (domains.size() < workers) domains.push_back(std::to_string(domains.size()));
-    Placement placement(14, {0, 1});
+    ferry::Placement placement(14, {0, 1});
     settle(placement, TestMembership(domains).get());
   }
 }
@@ -81,7 +81,7 @@ TEST(Shares, GoByMemoryAsFarAsDisksAllow) {
 
 TEST(Shares, ANewcomerGetsItsPartOfBothCopiesAndNothingElseMoves) {
   const TestMembership membership({"a", "b", "c", "d"});
-  Placement placement = on_three_workers();
+  ferry::Placement placement = on_three_workers();
   EXPECT_EQ(settle(placement, membership.get()), 60);
   EXPECT_THAT(count_by_worker(placement, 0, 4), ::testing::Each(30));
   EXPECT_THAT(count_by_worker(placement, 1, 4), ::testing::Each(30));
@@ -89,14 +89,14 @@ TEST(Shares, ANewcomerGetsItsPartOfBothCopiesAndNothingElseMoves) {
 
 TEST(Shares, CopiesStayApartWhenNewcomersShareDomainsWithTheOthers) {
   const TestMembership membership({"a", "b", "c", "a", "a", "b"});
-  Placement placement = on_three_workers();
+  ferry::Placement placement = on_three_workers();
   settle(placement, membership.get());
   EXPECT_THAT(count_by_worker(placement, 0, 6), ::testing::Each(20));
 }
 
 TEST(Shares, AFarmThatIsAboutLevelIsLeftAlone) {
   const TestMembership membership({"a", "b", "c"});
-  Placement placement = on_three_workers();
+  ferry::Placement placement = on_three_workers();
   placement.resize(100);
   EXPECT_EQ(settle(placement, membership.get()), 0);
 }
@@ -127,7 +127,7 @@ TEST(DiskRoom, ANewcomersRoomIsDealtOnceAmongAllScenes) {
   size_t dealt = 0;
   while (scenes.size() < 6) {
     WholeScene& scene = scenes.emplace_back(membership);
-    Placement placement = scene.placement();
+    ferry::Placement placement = scene.placement();
     level_shares(placement, scene.sizes(), membership.get());
     scene.move_to(placement);
     dealt += scene.regions_of(3).size();
@@ -174,7 +174,7 @@ TEST(DiskRoom, RepairsAndSharesGoByTheTrueSizesOfTheRegions) {
       membership.silence(0);
       scene.replace_absent_holders();
     } else {
-      Placement placement = scene.placement();
+      ferry::Placement placement = scene.placement();
       level_shares(placement, sizes, membership.get());
       scene.move_to(placement);
     }

@@ -7,7 +7,7 @@
 namespace ferry::testing {
 namespace {
 
-constexpr JobId kJob = WorkerParts::kJob;
+constexpr JobId kScheduledJob = WorkerParts::kJob;
 
 class TileSchedulerTest : public ::testing::Test {
  protected:
@@ -15,7 +15,7 @@ class TileSchedulerTest : public ::testing::Test {
   std::optional<Piece> steal(WorkerNumber thief, uint32_t before_pass = kNoPass,
                              float share_left = 0) {
     pb::Steal request;
-    request.set_job(kJob);
+    request.set_job(kScheduledJob);
     request.set_thief(thief);
     request.set_before_pass(before_pass);
     request.set_share_left(share_left);
@@ -32,7 +32,7 @@ class TileSchedulerTest : public ::testing::Test {
 
   void ask_to_yield(pb::TilePlan::Yield yield) {
     pb::JobPlan plan;
-    plan.set_job(kJob);
+    plan.set_job(kScheduledJob);
     plan.set_amends_tiles(true);
     pb::TilePlan& tile = *plan.add_tiles();
     tile.set_duty(pb::TilePlan::FIRST);
@@ -43,7 +43,7 @@ class TileSchedulerTest : public ::testing::Test {
   }
   bool has_yielded() {
     pb::JobReport report;
-    scheduler_.describe(kJob, report);
+    scheduler_.describe(kScheduledJob, report);
     return !report.yielded_tiles().empty();
   }
 
@@ -56,63 +56,64 @@ TEST_F(TileSchedulerTest, GivesOutEveryPathOnceAndEachPassBeforeTheNext) {
   keeper_.trace(row_of_tiles(3, 64), {0, 2});
   std::vector<uint32_t> passes;
   std::map<uint32_t, uint64_t> paths;
-  while (const std::optional<Piece> piece = scheduler_.take(kJob)) {
+  while (const std::optional<Piece> piece = scheduler_.take(kScheduledJob)) {
     passes.push_back(pass_of(piece->first_sample, 64));
     paths[piece->tile] += piece->paths(keeper_.shot);
     finish(*piece);
   }
   EXPECT_TRUE(std::ranges::is_sorted(passes));
   EXPECT_EQ(paths, (std::map<uint32_t, uint64_t>{{0, 32 * 32 * 64}, {2, 32 * 32 * 64}}));
-  EXPECT_EQ(keeper_.keeper.progress(kJob, 2), 64);
+  EXPECT_EQ(keeper_.keeper.progress(kScheduledJob, 2), 64);
 }
 
 TEST_F(TileSchedulerTest, ATileAdvancesOnlyInOrderAndOnlyByWholeUnits) {
   keeper_.trace(row_of_tiles(1, 16), {0});
   std::vector<Piece> pieces;
-  while (const std::optional<Piece> piece = scheduler_.take(kJob)) pieces.push_back(*piece);
+  while (const std::optional<Piece> piece = scheduler_.take(kScheduledJob))
+    pieces.push_back(*piece);
   const Piece first = pieces.front();
   const Piece last = pieces.back();
   ASSERT_GT(last.top, 0) << "the last unit should have several pieces";
   for (const Piece& piece : std::span(pieces).subspan(1, pieces.size() - 2)) finish(piece);
-  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 0);
+  EXPECT_EQ(keeper_.keeper.progress(kScheduledJob, 0), 0);
   finish(first);
   world_.run_for(1s);
-  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), last.first_sample);
+  EXPECT_EQ(keeper_.keeper.progress(kScheduledJob, 0), last.first_sample);
   finish(last);
-  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 16);
+  EXPECT_EQ(keeper_.keeper.progress(kScheduledJob, 0), 16);
 }
 
 TEST_F(TileSchedulerTest, AJobThatIsStoppedAgainAndAgainTracesNoFinishedPieceTwice) {
   uint64_t paths = 0;
-  for (int turn = 0; turn < 100 && keeper_.keeper.progress(kJob, 0) < 64; ++turn) {
+  for (int turn = 0; turn < 100 && keeper_.keeper.progress(kScheduledJob, 0) < 64; ++turn) {
     keeper_.trace(row_of_tiles(1, 64), {0});
-    const Piece piece = scheduler_.take(kJob).value();
-    scheduler_.take(kJob);  // This one is still out when the job stops.
+    const Piece piece = scheduler_.take(kScheduledJob).value();
+    scheduler_.take(kScheduledJob);  // This one is still out when the job stops.
     paths += piece.paths(keeper_.shot);
     finish(piece);
-    keeper_.loader.forget_job(kJob);
+    keeper_.loader.forget_job(kScheduledJob);
     scheduler_.review();
   }
-  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 64);
+  EXPECT_EQ(keeper_.keeper.progress(kScheduledJob, 0), 64);
   EXPECT_EQ(paths, 32 * 32 * 64);
 }
 
 TEST_F(TileSchedulerTest, LaterJobsCannotTakeAllTheRoomForUnitsFromTheFirst) {
-  constexpr JobId kLater = 2 * kJob;
+  constexpr JobId kLater = 2 * kScheduledJob;
   WorkerParts small(world_, 1, 8 * kMegabyte);
   small.trace(row_of_tiles(4, 1), {0, 1, 2, 3});
   small.trace(row_of_tiles(4, 1), {0, 1, 2, 3}, {}, kLater);
   EXPECT_TRUE(small.scheduler.take(kLater)) << "the first job must not block the others";
   while (small.scheduler.take(kLater)) continue;
-  EXPECT_TRUE(small.scheduler.take(kJob));
+  EXPECT_TRUE(small.scheduler.take(kScheduledJob));
 }
 
 TEST_F(TileSchedulerTest, AJobThatComesFirstHasRoomForAUnitAtOnce) {
-  constexpr JobId kNext = 2 * kJob;
+  constexpr JobId kNext = 2 * kScheduledJob;
   WorkerParts small(world_, 1, 8 * kMegabyte);
   small.trace(row_of_tiles(4, 1), {0, 1, 2, 3});
   small.trace(row_of_tiles(4, 1), {0, 1, 2, 3}, {}, kNext);
-  while (small.scheduler.take(kJob)) continue;
+  while (small.scheduler.take(kScheduledJob)) continue;
   ASSERT_FALSE(small.scheduler.take(kNext));
   std::ranges::reverse(small.context.cluster.lineup);
   EXPECT_TRUE(small.scheduler.take(kNext));
@@ -121,7 +122,7 @@ TEST_F(TileSchedulerTest, AJobThatComesFirstHasRoomForAUnitAtOnce) {
 TEST_F(TileSchedulerTest, ThievesTakeFromTheFarEndOfThePatch) {
   keeper_.trace(row_of_tiles(4, 1), {0, 1, 2, 3});
   EXPECT_EQ(steal(1).value().tile, 3);
-  EXPECT_EQ(scheduler_.take(kJob).value().tile, 0);
+  EXPECT_EQ(scheduler_.take(kScheduledJob).value().tile, 0);
 }
 
 TEST_F(TileSchedulerTest, GivesOnlyToAThiefThatIsAheadAndIsUp) {
@@ -147,27 +148,27 @@ TEST_F(TileSchedulerTest, AnOverduePieceIsGivenOutAgainAndCountsOnce) {
 
 TEST_F(TileSchedulerTest, YieldsATileOnceItsOpenUnitsAreOnDiskAndOpensNoMore) {
   keeper_.trace(row_of_tiles(1, 16), {0});
-  const Piece out = scheduler_.take(kJob).value();
+  const Piece out = scheduler_.take(kScheduledJob).value();
   ask_to_yield(pb::TilePlan::FINISH);
   world_.run_for(1min);
-  EXPECT_FALSE(scheduler_.take(kJob));
+  EXPECT_FALSE(scheduler_.take(kScheduledJob));
   EXPECT_FALSE(steal(1));
   scheduler_.add(out, keeper_.blank_sums(out));
   EXPECT_FALSE(has_yielded());
   world_.run_for(1s);
   EXPECT_TRUE(has_yielded());
-  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 1);
+  EXPECT_EQ(keeper_.keeper.progress(kScheduledJob, 0), 1);
 
   ask_to_yield(pb::TilePlan::KEEP);
   EXPECT_FALSE(has_yielded());
-  EXPECT_TRUE(scheduler_.take(kJob));
+  EXPECT_TRUE(scheduler_.take(kScheduledJob));
 }
 
 TEST_F(TileSchedulerTest, AThiefMayRaceAStragglerForItsOwnPiece) {
   keeper_.trace(row_of_tiles(1, 16), {0});
-  const Piece own = scheduler_.take(kJob).value();
+  const Piece own = scheduler_.take(kScheduledJob).value();
   ask_to_yield(pb::TilePlan::HURRY);
-  EXPECT_FALSE(scheduler_.take(kJob));
+  EXPECT_FALSE(scheduler_.take(kScheduledJob));
   const Piece stolen = steal(1).value();
   EXPECT_TRUE(stolen.has_the_paths_of(own));
   finish(stolen);
@@ -178,11 +179,11 @@ TEST_F(TileSchedulerTest, AThiefMayRaceAStragglerForItsOwnPiece) {
 TEST_F(TileSchedulerTest, KeepsAStoppedJobsPiecesForTheirFormerHomeButNotForLong) {
   keeper_.trace(row_of_tiles(2, 1), {0, 1});
   while (steal(1)) continue;
-  keeper_.loader.forget_job(kJob);
+  keeper_.loader.forget_job(kScheduledJob);
   scheduler_.review();
   world_.run_for(1min);
   keeper_.trace(keeper_.shot, {0, 1});
-  EXPECT_FALSE(scheduler_.take(kJob));
+  EXPECT_FALSE(scheduler_.take(kScheduledJob));
   EXPECT_FALSE(steal(2));
   EXPECT_TRUE(steal(1));
   world_.run_for(1s);
@@ -193,34 +194,34 @@ TEST_F(TileSchedulerTest, ADeadThiefsPieceIsFreeAtOnce) {
   keeper_.trace(row_of_tiles(1, 1), {0});
   ASSERT_TRUE(steal(1));
   scheduler_.review();
-  EXPECT_FALSE(scheduler_.take(kJob));
+  EXPECT_FALSE(scheduler_.take(kScheduledJob));
   keeper_.context.cluster.live_workers.erase(1);
   scheduler_.review();
-  EXPECT_TRUE(scheduler_.take(kJob));
+  EXPECT_TRUE(scheduler_.take(kScheduledJob));
 }
 
 TEST_F(TileSchedulerTest, ATileThatLosesItsStateIsTracedAgainPastAUnitThatIsCommitting) {
   keeper_.trace(row_of_tiles(1, 8), {0});
-  finish(scheduler_.take(kJob).value());
-  const Piece second = scheduler_.take(kJob).value();
+  finish(scheduler_.take(kScheduledJob).value());
+  const Piece second = scheduler_.take(kScheduledJob).value();
   scheduler_.add(second, keeper_.blank_sums(second));
-  keeper_.keeper.forget_job(kJob);
+  keeper_.keeper.forget_job(kScheduledJob);
   keeper_.trace(row_of_tiles(1, 8), {0});
 
   std::vector<Piece> again;
-  while (const std::optional<Piece> piece = scheduler_.take(kJob)) again.push_back(*piece);
+  while (const std::optional<Piece> piece = scheduler_.take(kScheduledJob)) again.push_back(*piece);
   EXPECT_EQ(again.front().first_sample, 0);
   EXPECT_EQ(std::ranges::count(again, second.first_sample, &Piece::first_sample), 0);
   for (const Piece& piece : again) finish(piece);
   scheduler_.review();
-  while (const std::optional<Piece> piece = scheduler_.take(kJob)) finish(*piece);
-  EXPECT_EQ(keeper_.keeper.progress(kJob, 0), 8);
+  while (const std::optional<Piece> piece = scheduler_.take(kScheduledJob)) finish(*piece);
+  EXPECT_EQ(keeper_.keeper.progress(kScheduledJob, 0), 8);
 }
 
 TEST_F(TileSchedulerTest, GivesOutATileOnceThoughThePlanListsItTwice) {
   keeper_.trace(row_of_tiles(1, 1), {0, 0});
-  EXPECT_TRUE(scheduler_.take(kJob));
-  EXPECT_FALSE(scheduler_.take(kJob));
+  EXPECT_TRUE(scheduler_.take(kScheduledJob));
+  EXPECT_FALSE(scheduler_.take(kScheduledJob));
 }
 
 }  // namespace

@@ -7,7 +7,7 @@
 namespace ferry::testing {
 namespace {
 
-constexpr JobId kJob = WorkerParts::kJob;
+constexpr JobId kStolenJob = WorkerParts::kJob;
 constexpr uint64_t kWindow = 1 << 20;
 
 // Worker 0 has a tile to trace, worker 1 has none, and worker 2 steals.
@@ -21,7 +21,7 @@ class WorkStealerTest : public ::testing::Test {
   // Looks for work every millisecond, as a home with nothing to do might.
   void look_for(Duration duration, uint32_t own_pass = kNoPass) {
     for (; duration > 0ms; duration -= 1ms) {
-      thief_.stealer.look_for_work(std::array{WorkRank{kJob, own_pass}}, kWindow);
+      thief_.stealer.look_for_work(std::array{WorkRank{kStolenJob, own_pass}}, kWindow);
       world_.run_for(1ms);
     }
   }
@@ -39,7 +39,7 @@ TEST_F(WorkStealerTest, PassesOverAKeeperThatRefusesAndReturnsTheSumsToTheOneTha
   const Piece piece = thief_.stealer.take().value();
   thief_.stealer.give_back(piece, thief_.blank_sums(piece));
   world_.run_for(100ms);
-  EXPECT_EQ(busy_.keeper.progress(kJob, 0), 1);
+  EXPECT_EQ(busy_.keeper.progress(kStolenJob, 0), 1);
 }
 
 TEST_F(WorkStealerTest, AsksAKeeperThatKeepsRefusingLessAndLessOften) {
@@ -59,9 +59,9 @@ TEST_F(WorkStealerTest, StealsNothingWhileItsOwnTilesLackTheirFirstSample) {
 }
 
 TEST_F(WorkStealerTest, UnderNewLightsClaimsThePieceThatItHadBefore) {
-  constexpr JobId kFirst = 2 * kJob;
-  constexpr JobId kRelit = 3 * kJob;
-  constexpr JobId kReseeded = 4 * kJob;
+  constexpr JobId kFirst = 2 * kStolenJob;
+  constexpr JobId kRelit = 3 * kStolenJob;
+  constexpr JobId kReseeded = 4 * kStolenJob;
   Shot shot = row_of_tiles(3, 1);
   // Left to itself, a keeper gives a thief the last of its tiles.
   const auto steal = [&](JobId job, const std::vector<uint32_t>& tiles) {

@@ -51,15 +51,15 @@ void ask_for_signal(int tether, int number) {
 
 [[noreturn]] void keep_comparing(const EtcdMember& self, std::span<const EtcdMember> others,
                                  const MemberFolder& folder, Log& log) {
-  using Clock = std::chrono::steady_clock;
+  using SteadyClock = std::chrono::steady_clock;
   uint64_t cluster = 0;
-  for (Clock::duration took{};;) {
-    std::this_thread::sleep_for(std::max<Clock::duration>(kComparisonGap, took));
-    const Clock::time_point start = Clock::now();
+  for (SteadyClock::duration took{};;) {
+    std::this_thread::sleep_for(std::max<SteadyClock::duration>(kComparisonGap, took));
+    const SteadyClock::time_point start = SteadyClock::now();
     if (cluster == 0) cluster = folder.cluster();
     if (cluster != 0 && cluster_served_by(others).value_or(cluster) != cluster) break;
     if (is_outvoted(self, others)) break;
-    took = (Clock::now() - start) * kRestPerComparisonTime;
+    took = (SteadyClock::now() - start) * kRestPerComparisonTime;
   }
   log.write(LogEntry::of(LogEntry::Level::kWarning,
                          "its store differs from the one that the others agree on, so it stops. "

@@ -2,7 +2,7 @@
 
 import dataclasses
 import itertools
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable
 from typing import Any
 
 import numpy
@@ -162,9 +162,9 @@ class ItemWriter:
                 space.lights += zip(each, compose(*in_step(transform, transforms)))
 
 
-def _object_of(item: Surface | Copies, space: Space, part: Part | None = None) -> tuple[Any, Mapping[str, Any]]:
+def _object_of(item: Surface | Copies, space: Space, part: Part | None = None) -> tuple[Any, dict[str, Any]]:
     """Its name and its visibility. In a prototype, only what is a part has a name."""
-    path, values = item.prim.GetPath(), item.scope.visibility.values
+    path, values = item.prim.GetPath(), dict(item.scope.visibility.values)
     tail = item.tag if isinstance(item, Copies) else ""
     if part and isinstance(item, Copies):
         tail, values = tail + item.way_to_parts + part[0], {**values, **part[1].visibility}
