@@ -1,5 +1,7 @@
 # One seam for what is not a sum
 
+**Topic:** Shading and lights. **Question:** Where does a pixel keep what is not a sum? **Answer:** In a list of parts behind one interface, which no other code names. **Key number:** 21 files named Cryptomatte's counts, and now 3 do
+
 **Decision.** A tile has a list of parts beside its sums. Each part adds hits, merges, settles, encodes, develops and states its size, and no other code names a kind of part.
 **Date:** 2027-01-10. **Status:** in use.
 
@@ -21,11 +23,24 @@ These were weighed by argument, and only the last was built.
 All the parts that are foreseen are lists of entries, each with a pixel and a key, where two entries with one key fold into one. `ListedPart` does the gathering and the
 framing for such a list, so a part supplies only its entry and its developing.
 
+## Cost
+
+Instructions of `ferry render` on a harbor of 20 MB, at 48 x 27 and 64 samples on one thread, counted by Cachegrind with the loading included:
+
+| Layers | 0.2.0 | With parts |
+|---|---|---|
+| None | 3,112.7 M | 3,113.6 M |
+| `cryptomatte` | 3,147.7 M | 3,156.9 M |
+
+On a farm of four workers, 24 random scenes had the bits of 0.2.0, and a Cryptomatte that a farm of 0.2.0 had stored was developed to the same bits.
+
 ## Stored states
 
 Released versions wrote the count of Cryptomatte's entries after the sums, which was a zero byte in a frame without them. The rule is now that each part is written in the order
 of the table, and a list with no parts is one zero byte. That gives the released bytes for every shot that a release could render, so `FilmLayout::kFormat` stays 1 and nothing is converted.
 The entries of a matte keep their ranked order for the same reason, though reading them needs no order.
+
+**Wrong guess:** that keeping the bytes would let a later release refine an image of 0.2.0. The kernel's hash takes in the protocol's version, so any new release refuses that, whatever the film does.
 
 ## What the seam leaves to later parts
 

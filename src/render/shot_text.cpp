@@ -145,7 +145,8 @@ bool ShotText::asks_for_vectors(std::optional<double> frame) const {
   const Place place(source_);
   const Json aovs =
       at_frame(member(outline(), "aovs"), frame.value_or(kBeforeAnyKey), place / "aovs");
-  return std::find(aovs.begin(), aovs.end(), "motion") != aovs.end();
+  return std::any_of(aovs.begin(), aovs.end(),
+                     [](const Json& item) { return item == "motion" || item == "closest_motion"; });
 }
 
 std::optional<double> ShotText::shutter_at(std::optional<double> frame) const {
@@ -202,7 +203,7 @@ std::string ShotText::lack_of_motion(const Laying& laying, const Shot& scenes,
         *shutter, whole);
   }
   if (shutter == 0 && whole == 0 && laying.is_baked &&
-      laying.has_vectors.value_or(shot.aovs.motion)) {
+      laying.has_vectors.value_or(shot.aovs.has_motion())) {
     return "is 0, but the scene's animated file was read with none, so the layer `motion` would be "
            "empty; "
            "render from that file itself";

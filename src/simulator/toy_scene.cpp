@@ -333,6 +333,8 @@ Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& ran
   shot.aovs = {random.chance(0.2f), random.chance(0.2f), random.chance(0.2f)};
   shot.aovs.light_groups = shot.seed % 5 == 0;
   shot.aovs.cryptomatte = shot.seed % 4 == 0;
+  shot.aovs.closest_depth = shot.seed % 11 < 2;
+  shot.aovs.closest_position = shot.seed % 11 == 1;
   if (shot.seed % 3 == 0) shot.clamp = shot.seed % 2 == 0 ? 0.02 : 1;
   if (shot.seed % 7 == 0) {
     shot.materials = {{"*",

@@ -12,7 +12,10 @@ namespace {
 enum Kind : uint32_t { kTileState, kRuns, kPart, kKinds };
 
 // This shot asks for every part of the film.
-const Shot kFuzzedShot{.width = 3, .height = 2, .aovs = {.cryptomatte = true}};
+const Shot kFuzzedShot{
+    .width = 3,
+    .height = 2,
+    .aovs = {.cryptomatte = true, .closest_normal = true, .closest_depth = true}};
 
 TileSums small_tile() { return {kFuzzedShot.window(), FilmLayout(kFuzzedShot)}; }
 

@@ -26,7 +26,7 @@ std::vector<Bytes> seeds() {
   std::vector<Bytes> all{
       copy_of(R"({"spp": 2, "aovs": ["depth"], "crop": null})"),
       copy_of(
-          R"({"aovs": ["cryptomatte", "light_groups"], "materials": [{"name": "metal", "ior": 2}],
+          R"({"aovs": ["cryptomatte", "light_groups", "closest_depth"], "materials": [{"name": "metal", "ior": 2}],
           "camera": {"position": {"keys": {"2": [0, 9, 3], "4": [1, 9, 3]}}}})")};
   all.push_back(copy_of(shot_to_json(sound_specimen().shot)));
   for (Shot shot : ProbeScene().shots) {

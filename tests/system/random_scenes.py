@@ -7,6 +7,7 @@ import OpenImageIO
 from made_scenes import Gltf, ball, camera, cube, lambert, moved, rotate, scale, shear, square, translate
 
 AOVS = ["albedo", "normal", "depth", "position", "diffuse", "specular", "emission", "light_groups", "cryptomatte"]
+CLOSEST = ["closest_normal", "closest_depth", "closest_position", "closest_motion"]
 PATHS = ["direct", "specular_indirect", "transmission", "sss", "volume", "caustics=CDS+L"]
 PROFILE = "IESNA:LM-63-2002\nTILT=NONE\n1 -1 1 3 1 1 2 0 0 0\n1 1 10\n0 60 120\n0\n3 1 0\n"
 
@@ -31,6 +32,9 @@ class RandomScene:
         """Adds blockers, barn doors, moving lights and light path expressions to its shot."""
         self.shot["lights"] = [light | self.rigging(light) for light in self.shot["lights"]]
         self.shot["aovs"] += [name for name in PATHS if self.chance(0.2)]
+        # A quarter of the scenes have some of these. They follow the seed, so that they change no other choice.
+        seed = self.shot["seed"]
+        self.shot["aovs"] += [name for bit, name in enumerate(CLOSEST, 2) if seed % 4 == 0 and seed >> bit & 1]
 
     def write(self, wide):
         return self.gltf.write(self.folder)

@@ -157,7 +157,7 @@ float Denoiser::exposure_for(std::span<const Image> parts) {
 }
 
 bool Denoiser::has_guides(const Image& image) {
-  return image.channels.contains("albedo.R") && image.channels.contains("normal.X");
+  return image.channels.contains("albedo.R") && image.channels.contains(image.guiding_normals()[0]);
 }
 
 uint64_t Denoiser::least_bytes(const PixelRect& window) {
@@ -193,7 +193,7 @@ void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure
   std::vector<Input> inputs = {{"color", &color}};
   if (has_guides(image)) {
     albedo = read(color_channels("albedo"));
-    normal = read({"normal.X", "normal.Y", "normal.Z"});
+    normal = read(image.guiding_normals());
     for (const Input& guide : {Input{"albedo", &albedo}, Input{"normal", &normal}}) {
       library_->run_filter(device.get(), padded.width(), guided, {guide}, scratch);
       inputs.push_back(guide);

@@ -72,12 +72,16 @@ export function lookOf(layer, stops, camera) {
     case 'cryptomatte':
       return (r, g, b) => pack(srgb(r * gain), srgb(g * gain), srgb(b * gain));
     case 'normal':
+    case 'normal_mean':
       return (x, y, z) => pack(plain((x + 1) / 2), plain((y + 1) / 2), plain((z + 1) / 2));
     case 'motion':
+    case 'motion_mean':
       return (x, y) => pack(plain(0.5 + x * gain / 64), plain(0.5 + y * gain / 64), plain(0.5));
     case 'depth':
+    case 'depth_mean':
       return depth(gain * distance);
     case 'position':
+    case 'position_mean':
       return position(camera.look_at, distance / gain);
     default:
       return toneMap(gain);

@@ -33,10 +33,12 @@ const Image& TilePixelsEncoder::developed(const TileStateName& name, const TileS
 }
 
 Image denoiser_inputs(Image image) {
-  static const std::set<std::string> kRead = {
-      "R", "G", "B", "albedo.R", "albedo.G", "albedo.B", "normal.X", "normal.Y", "normal.Z"};
-  std::erase_if(image.channels, [](const auto& entry) { return !kRead.contains(entry.first); });
-  std::erase_if(image.half_channels, [](const std::string& name) { return !kRead.contains(name); });
+  std::set<std::string> read;
+  for (const ChannelTriple& layer :
+       {color_channels(""), color_channels("albedo"), image.guiding_normals()})
+    read.insert(layer.begin(), layer.end());
+  std::erase_if(image.channels, [&](const auto& entry) { return !read.contains(entry.first); });
+  std::erase_if(image.half_channels, [&](const std::string& name) { return !read.contains(name); });
   return image;
 }
 

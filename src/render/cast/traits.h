@@ -18,7 +18,7 @@ inline RayTraits traits_of(const Frame& frame, RayKey key, const Ray& ray) {
 inline RayTraits traits_of(const Frame& frame, const PathRay& path) {
   RayTraits traits = traits_of(frame, path.key, path.ray);
   traits.leaves_fibre = path.leaves_fibre;
-  traits.needs_flow = frame.shot.aovs.motion && path.bounce == 0;
+  traits.needs_flow = frame.shot.aovs.has_motion() && path.bounce == 0;
   if (path.role == PathRay::Role::kWalk)
     traits.walking = path.walk.is(WalkState::kAlone) ? Walking::kAlone : Walking::kInSolid;
   traits.seed += path.crossings;  // A short step may leave the origin where it was.

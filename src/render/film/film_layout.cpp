@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "render/film/hit_layers.h"
+
 namespace ferry {
 namespace {
 
@@ -14,37 +16,16 @@ constexpr uint32_t kSpecular = 3;
 
 }  // namespace
 
-// A layer that describes what a camera ray hit.
-struct FilmLayout::HitLayer {
-  bool Aovs::*is_wanted;
-  std::string_view name;
-  std::string_view letters;  // One for each channel.
-  Source source;
-  float (*value)(const FirstHit& hit, int channel);
-};
-
 FilmLayout::FilmLayout(const Shot& shot) : groups_(shot), parts_(shot) {
-  static constexpr HitLayer kHitLayers[] = {
-      {&Aovs::albedo, "albedo", "RGB", Source::kMean,
-       [](const FirstHit& hit, int i) { return hit.albedo[i]; }},
-      {&Aovs::normal, "normal", "XYZ", Source::kMean,
-       [](const FirstHit& hit, int i) { return hit.normal[i]; }},
-      {&Aovs::depth, "depth", "Z", Source::kMeanOverHits,
-       [](const FirstHit& hit, int) { return hit.depth; }},
-      {&Aovs::position, "position", "XYZ", Source::kMeanOverHits,
-       [](const FirstHit& hit, int i) { return hit.position[i]; }},
-      {&Aovs::motion, "motion", "XY", Source::kMeanOverHits,
-       [](const FirstHit& hit, int i) { return i == 0 ? hit.motion.x : hit.motion.y; }},
-  };
-
   const Aovs& aovs = shot.aovs;
   add_channels("", "RGB", Source::kBeauty, 0);
   add_channels("", "A", Source::kMean, kAlpha);
   ungrouped_ = kAlpha + 1;
   for (const HitLayer& layer : kHitLayers) {
-    if (!(aovs.*layer.is_wanted)) continue;
+    if (!(aovs.*layer.wants_mean)) continue;
     hit_layers_.push_back(&layer);
-    add_channels(layer.name, layer.letters, layer.source, ungrouped_);
+    add_channels(layer.name_of_mean(aovs), layer.letters,
+                 layer.is_length ? Source::kMeanOverHits : Source::kMean, ungrouped_);
     ungrouped_ += static_cast<uint32_t>(layer.letters.size());
   }
 

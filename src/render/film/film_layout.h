@@ -11,6 +11,8 @@
 
 namespace ferry {
 
+struct HitLayer;
+
 // Which sums a pixel has, and which channels of the image are developed from them. The sums are, in
 // order and where the shot asks for them:
 //
@@ -75,8 +77,6 @@ class FilmLayout {
   void develop(const Sum* pixel, uint32_t samples, std::span<float> values) const;
 
  private:
-  struct HitLayer;
-
   uint32_t first_of(LightGroup group) const {
     return group == 0 || summed_groups_ == 1 ? 0 : ungrouped_ + 3 * (group - 1);
   }

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "render/film/closest_hits.h"
 #include "render/film/mattes.h"
 
 namespace ferry {
@@ -11,6 +12,7 @@ namespace {
 // their parts in this order, so add new rows at the end.
 constexpr std::unique_ptr<FilmPart> (*kKindsOfPart[])(const Shot&) = {
     &Mattes::for_shot,
+    &ClosestHits::for_shot,
 };
 
 }  // namespace

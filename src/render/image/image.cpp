@@ -56,6 +56,12 @@ void Image::set_colors(const ChannelTriple& names, std::span<const Rgb> colors) 
   }
 }
 
+ChannelTriple Image::guiding_normals() const {
+  const std::string mean = "normal" + std::string(kMeanSuffix);
+  const std::string layer = channels.contains(mean + ".X") ? mean : "normal";
+  return {layer + ".X", layer + ".Y", layer + ".Z"};
+}
+
 void Image::add_denoised_layer() {
   for (const std::string& name : color_channels(kDenoisedLayer)) {
     channels.try_emplace(name);

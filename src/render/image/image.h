@@ -56,6 +56,10 @@ struct Image {
   std::vector<Rgb> colors(const ChannelTriple& names) const;
   void set_colors(const ChannelTriple& names, std::span<const Rgb> colors);
 
+  // The channels of the normals that guide a denoiser. They are the means if the image has those
+  // as well as the closest sample's. The image may have neither.
+  ChannelTriple guiding_normals() const;
+
   // Its channels are halves if the beauty's are. They have no room yet.
   void add_denoised_layer();
   // Returns whether the image had that layer.

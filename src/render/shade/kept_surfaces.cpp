@@ -206,7 +206,7 @@ void Shader::relight(Packet& packet, const PerLane<const uint8_t*>& kept) {
   if (const Mask hair = surfaces_.extras ? is_hair(*surfaces_.extras) : false; any(hair))
     packet.make_minor(frame_, hair, VertexKind::kFibre);
   scatter(packet, false, point, {}, eight.objects);
-  if (!frame_.shot.aovs.motion) return;
+  if (!frame_.shot.aovs.has_motion()) return;
   for (const int lane : packet.live) {
     if (std::optional<FirstHit>& hit = packet.result(lane).first_hit) hit->motion = motions[lane];
   }

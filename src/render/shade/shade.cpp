@@ -207,7 +207,7 @@ void Shader::shade_shot_lights(Packet& packet) {
           {gather(points, &SurfacePoint::position), surfaces_.normal,
            gather(points, &SurfacePoint::clearance)},
           side_by_side(emissions), objects);
-  if (frame_.shot.aovs.motion) add_motion_vectors_of_lights(frame_, packet);
+  if (frame_.shot.aovs.has_motion()) add_motion_vectors_of_lights(frame_, packet);
 }
 
 // Fills in `primitives_`. The spare lanes of the last packet repeat its first.
@@ -305,7 +305,7 @@ void Shader::shade_primitives(SurfaceHits& hits) {
   meeting_.on_primitives(packet, primitives, surfaces_.parameters, point);
   scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects,
           &surfaces);
-  if (frame_.shot.aovs.motion) add_motion_vectors(frame_, packet, primitives);
+  if (frame_.shot.aovs.has_motion()) add_motion_vectors(frame_, packet, primitives);
   if (kept_ == nullptr) return;
   kept_->add(packet, packet.live && !glowing && !meeting_.met(),
              {point, surfaces_, surfaces.objects},
@@ -338,7 +338,7 @@ void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& brick
                   in_lane(collisions.scattering, lane) / stopping,
                   -in_lane(packet.ray.direction, lane), collisions.objects[lane]);
   }
-  if (frame_.shot.aovs.motion) add_motion_vectors(frame_, packet, bricks);
+  if (frame_.shot.aovs.has_motion()) add_motion_vectors(frame_, packet, bricks);
   for (const int lane : collisions.sample_lights(texturing_))
     packet.landings[lane]->reads = texturing_.reads_of(lane);
   packet.live = packet.live || (met && !stopped);  // A holdout that is crossed leaves the fog.

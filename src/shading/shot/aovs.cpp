@@ -54,10 +54,23 @@ struct PathItem {
   bool is_for_each_group;
 };
 
+constexpr std::string_view kClosestPrefix = "closest_";
+
+bool has_flag(const Aovs& aovs, std::string_view name) {
+  const auto flag = std::ranges::find(kAovFlags, name, &AovFlag::name);
+  return flag != std::end(kAovFlags) && aovs.*flag->is_on;
+}
+
 // Whether the image has another layer of that name, or a viewer would take it for one.
 bool is_taken(std::string_view name, const Aovs& aovs, std::span<const std::string> groups) {
   const auto flag = std::ranges::find(kAovFlags, name, &AovFlag::name);
-  if (flag != std::end(kAovFlags)) return aovs.*flag->is_on || !expression_named(name);
+  if (flag != std::end(kAovFlags) && !name.starts_with(kClosestPrefix))
+    return aovs.*flag->is_on || !expression_named(name);
+  if (name.ends_with(kMeanSuffix)) {
+    const std::string_view plain = name.substr(0, name.size() - kMeanSuffix.size());
+    if (has_flag(aovs, plain) && has_flag(aovs, fmt::format("{}{}", kClosestPrefix, plain)))
+      return true;
+  }
   const auto is_its_layer = [&](const std::string& group) { return name == "light_" + group; };
   return name == "beauty" || name == "alpha" || name == "samples" || name == "denoised" ||
          name.starts_with("Crypto") ||

@@ -32,10 +32,18 @@ struct Aovs {
   // Motion vectors let a compositor blur a sharp frame. They are off because they cost two sums,
   // and up to 48 bytes for a camera ray in a moving instance. See journal/motion-blur.md.
   bool motion = false;
+  // These give a layer the value of the pixel's closest sample, where the flags above give the
+  // mean. A defocus or a merge by depth needs that. They are off because their edges are not
+  // smoothed. See journal/closest-sample.md.
+  bool closest_normal = false;
+  bool closest_depth = false;
+  bool closest_position = false;
+  bool closest_motion = false;
   // Light path expressions, as they were written: "direct", "direct_*" or "NAME=EXPRESSION". Each
   // layer costs three sums. See journal/light-paths.md.
   std::vector<std::string> paths;
 
+  bool has_motion() const { return motion || closest_motion; }
   bool has_passes() const { return diffuse || specular || emission; }
   // Whether the image's channels depend on the groups of its lights.
   bool has_layers_for_groups() const;
@@ -60,7 +68,15 @@ inline constexpr AovFlag kAovFlags[] = {
     {"light_groups", &Aovs::light_groups},
     {"cryptomatte", &Aovs::cryptomatte},
     {"motion", &Aovs::motion},
+    {"closest_normal", &Aovs::closest_normal},
+    {"closest_depth", &Aovs::closest_depth},
+    {"closest_position", &Aovs::closest_position},
+    {"closest_motion", &Aovs::closest_motion},
 };
+
+// `closest_depth` gives the layer `depth`. If the shot asks for the mean as well, that layer's name
+// has this ending.
+inline constexpr std::string_view kMeanSuffix = "_mean";
 
 // Those of the flags, and then those of the expressions that Ferry has a name for.
 std::vector<std::string_view> aov_names();

@@ -334,7 +334,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   }
   const Timing timing =
       timing_of(shot, frame, shutter.value_or(0),
-                !is_blurred_by_hand && extras.has_vectors.value_or(shot.aovs.motion));
+                !is_blurred_by_hand && extras.has_vectors.value_or(shot.aovs.has_motion()));
   if (timing.changes(keyed_camera)) {
     const Place camera = place / "camera";
     set_course(shot.camera, timing.corners_of(keyed_camera), [&](CameraSettings& now, double time) {

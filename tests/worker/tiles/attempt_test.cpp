@@ -9,7 +9,7 @@ namespace {
 
 constexpr uint32_t kSamples = 4;
 constexpr uint32_t kCredit = 3;
-const Shot kShot{.aovs = {.cryptomatte = true}};
+const Shot kShot{.aovs = {.cryptomatte = true, .closest_depth = true}};
 
 // One row of six pixels.
 Attempt row() { return {{{0, 0, 6, 1}, FilmLayout(kShot)}, 0, 8, kSamples, kCredit}; }
@@ -20,7 +20,7 @@ Bytes results(uint16_t x, uint32_t paths) {
   for (uint32_t i = 0; i < paths; ++i) {
     merger.add_credit({x, 0}, kCredit * kWholeCredit);
     merger.add_light({x, 0}, {Rgb::gray(1.0F + x)});
-    merger.add_first_hit({x, 0}, {.object = 7});
+    merger.add_first_hit({x, 0}, {.depth = 1.0F + paths, .object = 7});
   }
   Bytes records;
   merger.take(records);
