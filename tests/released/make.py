@@ -76,6 +76,37 @@ def Material "paint" {
     }
 }
 """
+YARD = """#usda 1.0
+(
+    upAxis = "Z"
+)
+def Camera "camera" {
+    double3 xformOp:translate = (0, -14, 2)
+    float xformOp:rotateX = 85
+    uniform token[] xformOpOrder = ["xformOp:translate", "xformOp:rotateX"]
+}
+def DomeLight_1 "sky" {
+    asset inputs:texture:file = @sky.exr@
+}
+def DistantLight "sun" {
+    float inputs:intensity = 2
+    bool inputs:normalize = 1
+}
+def Plane "ground" {
+    double width = 20
+    double length = 20
+}
+def Cube "crate" {
+    color3f[] primvars:displayColor = [(0.8, 0.3, 0.1)]
+}
+def Sphere "unseen" {
+    double radius = 2
+    bool primvars:arnold:visibility:camera = 0
+}
+def RenderSettings "settings" {
+    uniform int2 resolution = (48, 32)
+}
+"""
 
 
 def shelf(where: Matrix) -> Gltf:
@@ -139,7 +170,7 @@ def stage_lights(where: Matrix) -> Json:
             {"type": "sphere", "center": left, "radius": 0.3, "radiance": [20, 5, 5], "shadowed_by": ["!globe"]},
             {"type": "disk", "center": right, "radius": 0.5, "normal": [-1, -1, -1], "radiance": 6, "exposure": 1},
             {"type": "rectangle", "center": middle, "radiance": [2, 2, 9], "casts_shadows": False},
-            {"type": "mesh", "positions": corners, "triangles": [[0, 1, 2]], "radiance": 9, "two_sided": True},
+            {"type": "mesh", "positions": corners, "triangles": [[0, 1, 2]], "radiance": 9, "two_sided": True, "opacity": 0.5},
         ],
         "groups": [{"name": "key", "gain": 2, "tint": [1, 0.8, 0.6]}],
         "materials": [{"name": "globe", "base_color": [0.9, 0.6, 0.2], "roughness": 0.6, "coat_weight": 1}],
@@ -199,6 +230,8 @@ class Maker:
         self.record("empty", "default")
         self.bake_texts("poster", ".usda", poster=POSTER)
         self.record("poster", "daylight", daylight(translate(0, 0, 0)))
+        self.bake_texts("yard", ".usda", yard=YARD)
+        self.record("yard", "default")
         self.bake_texts("parade", ".usda", parade=parade(self.sources))
         self.record("parade", "daylight", daylight(translate(0, 0, 4)))
 

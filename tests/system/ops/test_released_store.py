@@ -1,4 +1,4 @@
-"""Farms, a store and a backup that d44ac740 really wrote are upgraded and restored (tests/released/make_farm.py)."""
+"""Farms, a store and a backup that d44ac740 and 98a71f27 really wrote are upgraded and restored (tests/released/make_farm.py)."""
 
 import json
 import shutil
@@ -9,13 +9,11 @@ from stored_farm import STORE, restore, store_beside
 from test_released_farm import manifests, only
 from test_store import StoreTest
 
-SCENES = ROOT / "tests/released/d44ac740"
-STAGE = (SCENES / "shelf", "--shot", SCENES / "shelf.stage.json", "--resolution", "36x12", "--spp", 4096)
-
 
 class ReleaseTest(StoreTest):
-    def use(self, kind):
-        self.stored = SCENES.with_name(f"{SCENES.name}-{kind}")
+    def use(self, release, kind):
+        self.scenes = ROOT / "tests/released" / release
+        self.stored = self.scenes.with_name(f"{release}-{kind}")
         self.then = json.loads((self.stored / "status.json").read_text())
         return self.stored / "farm.tar.xz"
 
@@ -30,17 +28,24 @@ class ReleaseTest(StoreTest):
         for then, scene in zip(self.then["scenes"], self.status()["scenes"], strict=True):
             self.assertEqual(*(only(("id", "names", "regions", "triangles", "removed"), s) for s in (then, scene)))
         for scene, shot in (("shelf", "stage"), ("parade", "daylight")):
-            options = ("--shot", SCENES / f"{scene}.{shot}.json", "--spp", 8, *ALL_AOVS)
-            self.assert_farm_renders((scene, *options), self.reference(SCENES / scene, *options))
+            options = ("--shot", self.scenes / f"{scene}.{shot}.json", "--spp", 8, *ALL_AOVS)
+            self.assert_farm_renders((scene, *options), self.reference(self.scenes / scene, *options))
 
     def assert_goes_on(self, name, *options):
         self.ferry("resume", self.then["jobs"][name]["job"], expect=None)  # It may have ended.
-        self.assert_delivers(self.then["jobs"][name]["job"], self.reference(*STAGE, *options))
+        stage = (self.scenes / "shelf", "--shot", self.scenes / "shelf.stage.json", "--resolution", "36x12", "--spp", 4096)
+        self.assert_delivers(self.then["jobs"][name]["job"], self.reference(*stage, *options))
 
 
 class WithNoStore(ReleaseTest):
-    def test_its_scenes_and_images_stay_and_its_jobs_end(self):
-        restore(self.start_farm(3), self.use("farm"))
+    def test_d44ac740(self):
+        self.assert_its_scenes_and_images_stay_and_its_jobs_end("d44ac740")
+
+    def test_98a71f27(self):
+        self.assert_its_scenes_and_images_stay_and_its_jobs_end("98a71f27")
+
+    def assert_its_scenes_and_images_stay_and_its_jobs_end(self, release):
+        restore(self.start_farm(3), self.use(release, "farm"))
         self.farm.up()
         self.assert_images_stay()
         self.assert_scenes_render()
@@ -49,8 +54,14 @@ class WithNoStore(ReleaseTest):
 
 
 class WithAStore(ReleaseTest):
-    def test_all_comes_from_the_store_once_the_disks_are_gone(self):
-        restore(self.start_farm(3, store=store_beside(self.folder / "farm-0")), self.use("store"))
+    def test_d44ac740(self):
+        self.assert_all_comes_from_the_store_once_the_disks_are_gone("d44ac740")
+
+    def test_98a71f27(self):
+        self.assert_all_comes_from_the_store_once_the_disks_are_gone("98a71f27")
+
+    def assert_all_comes_from_the_store_once_the_disks_are_gone(self, release):
+        restore(self.start_farm(3, store=store_beside(self.folder / "farm-0")), self.use(release, "store"))
         self.farm.up()
         self.assert_goes_on("running", "--seed", 7)
         self.farm.destroy(*self.farm.processes("worker"))
@@ -66,8 +77,14 @@ class WithAStore(ReleaseTest):
 
 
 class FromABackup(ReleaseTest):
-    def test_a_new_farm_has_its_scenes_and_images_and_ends_its_jobs(self):
-        shutil.unpack_archive(self.use("store"), self.folder / "unpacked")
+    def test_d44ac740(self):
+        self.assert_a_new_farm_has_its_scenes_and_images_and_ends_its_jobs("d44ac740")
+
+    def test_98a71f27(self):
+        self.assert_a_new_farm_has_its_scenes_and_images_and_ends_its_jobs("98a71f27")
+
+    def assert_a_new_farm_has_its_scenes_and_images_and_ends_its_jobs(self, release):
+        shutil.unpack_archive(self.use(release, "store"), self.folder / "unpacked")
         self.start_farm(1, store=self.folder / "unpacked" / STORE)
         self.farm.destroy(*self.farm.processes("worker"))
         self.ferry("restore", self.then["backup"])
