@@ -3,7 +3,7 @@
 #include "coordinator/common/rounds.h"
 #include "coordinator/leader.h"
 #include "coordinator/released/records.h"
-#include "coordinator/released/store_bar.h"
+#include "coordinator/released/version_bar.h"
 #include "coordinator/stored/restorer.h"
 #include "coordinator/stored/store_choice.h"
 #include "protocol/link_metrics.h"
@@ -89,11 +89,12 @@ void Coordinator::hear_orphan(const Address& worker, const pb::Heartbeat& heartb
 }
 
 void Coordinator::lead(Election::Entries entries) {
+  refuse_a_later_farm(entries, "this farm");
   if (entries.contains(Restorer::kKey)) {
     restorer_ = std::make_unique<Restorer>(runtime_, *election_, store_->watched_link(), entries);
     return;
   }
-  const Election::Writes bar = released::extract_store_bar(options_, entries);
+  const Election::Writes bar = released::extract_version_bar(entries);
   released::refuse_unreleased_records(entries);
   if (!bar.empty()) election_->write(bar, [] {});
   const auto start_over = [this](Gathering gathering) {

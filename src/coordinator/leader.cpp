@@ -31,7 +31,6 @@ FarmState load_farm(const CoordinatorOptions& options, Runtime& runtime,
   FarmState state(farm);
   if (farm.protocol() != kProtocolVersion || std::ranges::none_of(entries, needs_the_kernel))
     state.adopt_kernel(options.kernel);
-  if (was_led_by_another_version(entries)) state.raise_next_job(JobNumbers::kFirstPlace);
   state.set_store(choose_store(options, farm, entries));
   return state;
 }

@@ -33,12 +33,6 @@ struct KeyPair {
   float weight;  // Of `to`. It is below 1.
 };
 
-template <typename T>
-T at_time(std::span<const T> keys, float time) {
-  const KeyPair pair = KeyPair::at(time, static_cast<uint32_t>(keys.size()));
-  return blend(keys[pair.from], keys[pair.to], pair.weight);
-}
-
 constexpr double time_of_key(size_t key, size_t key_count) {
   return key_count > 1 ? static_cast<double>(key) / static_cast<double>(key_count - 1) : 0;
 }

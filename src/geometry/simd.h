@@ -32,11 +32,6 @@ inline Float8 broadcast(float value) { return _mm256_set1_ps(value); }
 inline Float8 abs8(Float8 v) { return _mm256_andnot_ps(broadcast(-0.0f), v); }
 inline Float8 min8(Float8 a, Float8 b) { return _mm256_min_ps(a, b); }
 inline Float8 max8(Float8 a, Float8 b) { return _mm256_max_ps(a, b); }
-inline float least_lane(Float8 v) {
-  const Float4 four = _mm_min_ps(_mm256_castps256_ps128(v), _mm256_extractf128_ps(v, 1));
-  const Float4 two = _mm_min_ps(four, _mm_movehl_ps(four, four));
-  return min(two[0], two[1]);
-}
 
 // One bit for each lane where a <= b.
 inline uint32_t less_equal(Float8 a, Float8 b) {

@@ -14,10 +14,14 @@ inline constexpr uint32_t kProtocolVersion = 47;
 inline constexpr uint32_t kApiVersion = 2;
 inline constexpr const char* kApiVersionHeader = "ferry-api-version";
 
-// Raise it if the last version must not act on this one's records of jobs and scenes.
+// Raise it if the last release would misread or delete anything that this one keeps in etcd, on
+// workers' disks or in the store. That release then refuses to lead the farm or restore its
+// backups.
+inline constexpr uint32_t kFarmFormat = 1;
+
+// Each record of a job or a scene has this. A record without it is from before the first release.
 inline constexpr uint32_t kRecordFormat = 1;
-// That of a job whose shot has a key that d44ac740 lacks, until the job ends. That version then
-// keeps it paused, where it would start it again and fail it.
-inline constexpr uint32_t kFormatWithLaterKeys = 2;
+// Release 0.2.0 gave this format to some jobs. Their records are read like any others.
+inline constexpr uint32_t kLatestJobFormat = 2;
 
 }  // namespace ferry

@@ -95,18 +95,5 @@ TEST_F(OldState, AStandbyWithAFormerStoreDoesNotMoveTheFarmBack) {
   EXPECT_EQ(lead_with(0, "bucket"), "bucket");
 }
 
-TEST_F(OldState, TheFirstReleaseWouldGoOnFromAboveAllTheNumbersThatWereGiven) {
-  old_.run_for(10s);
-  pb::FarmRecord released = record();
-  released.set_protocol(released.protocol() - 1);
-  auto entries = old_.farm.etcd.entries();
-  entries["/ferry/data/farm"] = released.SerializeAsString();
-  go_back_to(entries);
-  ASSERT_TRUE(old_.renders(city_));
-  const uint32_t given = old_.status().jobs(0).job();
-  ASSERT_EQ(old_.remove(city_), "");
-  EXPECT_GT(record().next_job(), given);
-}
-
 }  // namespace
 }  // namespace ferry::simulator

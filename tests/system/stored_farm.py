@@ -14,6 +14,7 @@ from test_etcd_members import ask, encode, option
 EVERY_KEY = {"key": encode(b"\0"), "range_end": encode(b"\0")}
 RECORDS = "etcd.json"
 STORE = "store"
+VERSION_BAR = b"/ferry/data/jobs/0000000000"  # Every farm has this record, which is no job.
 
 
 def store_beside(folder):

@@ -12,7 +12,6 @@ namespace {
 
 // From this size on, a huge page that is barely used wastes only a small share of the array.
 constexpr size_t kLeastForHugePages = 128 * kMegabyte;
-constexpr size_t kHugePageBytes = 2 * kMegabyte;
 
 }  // namespace
 
@@ -25,10 +24,6 @@ Reservation::Reservation(size_t bytes)
 }
 
 Reservation::~Reservation() { munmap(start_, bytes_); }
-
-size_t Reservation::resident_bytes_if_used_to(size_t offset) const {
-  return offset + (bytes_ >= kLeastForHugePages ? kHugePageBytes : getpagesize());
-}
 
 void Reservation::release_from(size_t offset) {
   const auto page = static_cast<size_t>(getpagesize());

@@ -16,8 +16,6 @@ class Reservation {
   Reservation& operator=(const Reservation&) = delete;
 
   void* start() const { return start_; }
-  // The most memory that it takes if nothing from this offset on is written to.
-  size_t resident_bytes_if_used_to(size_t offset) const;
   // Gives back the memory from there on, which may then hold anything.
   void release_from(size_t offset);
 

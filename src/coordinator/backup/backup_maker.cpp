@@ -1,5 +1,6 @@
 #include "coordinator/backup/backup_maker.h"
 
+#include "coordinator/released/version_bar.h"
 #include "coordinator/stored/snapshot.h"
 
 namespace ferry {
@@ -156,7 +157,9 @@ void BackupMaker::put_pin_and_records() {
     put(key, std::move(pin), [this, put_records] {
       context_.runtime.offload(
           Runtime::Pool::kCompute,
-          [records = attempt_->records] { return encode_snapshot(*records); },
+          [records = attempt_->records] {
+            return encode_snapshot(released::with_version_bar(*records));
+          },
           attempt_->lifetime.guard(put_records));
     });
   });

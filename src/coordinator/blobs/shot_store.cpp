@@ -21,7 +21,7 @@ std::map<BlobId, uint64_t> own_blobs(const pb::JobRecord& job) {
 }  // namespace
 
 bool ShotStore::is_for_etcd(const pb::JobRecord& job) {
-  return job.format() <= kFormatWithLaterKeys &&
+  return job.format() <= kLatestJobFormat &&
          (!job.transient() || job.shot().bytes() < kLargeShotBytes);
 }
 

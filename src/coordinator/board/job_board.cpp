@@ -218,7 +218,6 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
   return enter(std::move(record), shot);
 }
 
-// Until a worker of the new kernel has joined, the farm can go back and lose no samples.
 void JobBoard::restart_some() {
   if (membership_.up().empty() || !being_recorded_.empty()) return;
   for (const auto& [number, job] : open_.jobs()) {

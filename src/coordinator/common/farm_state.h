@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "protocol/records.pb.h"
 #include "protocol/versions.h"
 
@@ -15,7 +16,9 @@ class FarmState {
 
   FarmState() = default;
   explicit FarmState(pb::FarmRecord record)
-      : record_(std::move(record)), last_ending_(record_.kept_long_enough()) {}
+      : record_(std::move(record)), last_ending_(record_.kept_long_enough()) {
+    record_.set_format(kFarmFormat);
+  }
 
   uint64_t id() const { return record_.id(); }
   uint64_t kernel() const { return record_.kernel(); }
@@ -85,6 +88,18 @@ class FarmState {
   pb::FarmRecord record_;
   uint64_t last_ending_ = 0;
 };
+
+// Throws Failure if a later release has stored these records in a format that this one may misread.
+// `farm_name` says whose records they are.
+inline void refuse_a_later_farm(const auto& entries, std::string_view farm_name) {
+  pb::FarmRecord farm;
+  if (entries.contains(FarmState::kKey)) farm.ParseFromString(entries.at(FarmState::kKey));
+  if (farm.format() <= kFarmFormat) return;
+  throw Failure(
+      "a later version of Ferry has led {}: its format is {}, and this version reads up to {}. "
+      "Nothing has been changed. Use the later version",
+      farm_name, farm.format(), kFarmFormat);
+}
 
 // Whether the last leader of the farm that has these records was of an earlier or a later release.
 inline bool was_led_by_another_version(const auto& entries) {

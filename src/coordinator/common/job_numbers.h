@@ -19,9 +19,6 @@ class JobNumbers {
   static constexpr uint32_t kFirst = 100'000'000;
   static constexpr uint32_t kRunLength = 1000;
   static constexpr uint32_t kRuns = 900'000;
-  // An upgrade puts the places above all the runs, since 289be607 numbers jobs by their places, and
-  // a farm may go back to it.
-  static constexpr uint32_t kFirstPlace = kFirst + kRuns * kRunLength;
 
   explicit JobNumbers(Runtime& runtime, const Election::Entries& entries = {});
 

@@ -35,7 +35,7 @@ std::vector<BlobId> held_by(const pb::JobRecord& record, const StoreCatalog& sto
 }
 
 Shot recorded_shot(const pb::JobRecord& record) {
-  if (record.format() > kFormatWithLaterKeys) throw BadInput("its record is of a later format");
+  if (record.format() > kLatestJobFormat) throw BadInput("its record is of a later format");
   if (record.film_format() != FilmLayout::kFormat)
     throw BadInput("its tiles are of another format");
   Shot shot = parse_recorded_shot(record.bare_shot(), "its shot");
@@ -86,10 +86,8 @@ void Job::open() {
     take(recorded_shot(record_));
   } catch (const BadInput& error) {
     take(stand_in_shot(record_));  // The board has decoded the counts of so many tiles.
-    unreadable_ = fmt::format(
-        "this version of Ferry cannot read it ({:.300}); go back to the version that took it, or "
-        "submit it again",
-        error.what());
+    unreadable_ = fmt::format("this version of Ferry cannot read it ({:.300}); submit it again",
+                              error.what());
   }
   view_ = record_.scene() + view_of(*shot_);
   film_ = std::make_unique<FilmLedger>(membership_, film_tiles(shot_->window()), shot_->samples,
@@ -335,8 +333,6 @@ void Job::record_counts() {
 void Job::intend_ending(pb::JobRecord::Ending ending) {
   FERRY_ASSERT(!is_ending());
   intended_.set_ending(ending);
-  // Its image needs only the bare shot.
-  if (intended_.format() == kFormatWithLaterKeys) intended_.set_format(kRecordFormat);
   intended_.set_ending_order(context_.farm.next_ending());
   intended_.set_ended_by(context_.clock.read());
   intended_.set_ended_at(context_.runtime.unix_seconds());

@@ -22,30 +22,6 @@ uint64_t film_bytes(const Shot& shot) {
          (FilmLayout(shot).channel_count() * kUsualSumBytes + covers * kCoverBytes);
 }
 
-bool has_key(std::string_view json, std::string_view key) {
-  const std::string quoted = fmt::format("\"{}\"", key);
-  for (size_t at = json.find(quoted); at != json.npos; at = json.find(quoted, at + 1)) {
-    const size_t next = json.find_first_not_of(" \t\r\n", at + quoted.size());
-    if (next != json.npos && json[next] == ':') return true;
-  }
-  return false;
-}
-
-// Than those of d44ac740. A mesh may now be posed by keys that other things have always had, but
-// not in a text that Ferry wrote.
-bool has_later_keys(std::string_view json, const Shot& shot) {
-  constexpr std::array kKeys = {"source_choices", "lacks_motion", "idle_lights",   "id",
-                                "dark",           "object",       "opacity",       "slack",
-                                "deformation",    "keeps_power",  "keeps_radiance"};
-  return std::ranges::any_of(kKeys, std::bind_front(has_key, json)) ||
-         (std::ranges::any_of(shot.lights, mesh_of) && json != shot_to_json(shot));
-}
-
-void mark_later_keys(pb::JobRecord& record) {
-  record.set_has_later_keys(true);
-  record.set_format(kFormatWithLaterKeys);
-}
-
 void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& record) {
   record.set_scene(old.scene());
   record.set_scene_name(old.scene_name());
@@ -60,7 +36,6 @@ void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& recor
   record.set_frame_bytes(max(old.frame_bytes(), MemoryBudget::film_bytes(bare, FilmLayout(bare))));
   record.set_film_bytes(film_bytes(bare));
   record.set_tiles(old.tiles());
-  if (old.has_later_keys()) mark_later_keys(record);
 }
 
 }  // namespace
@@ -139,7 +114,6 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
       MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
   record.set_bare_shot(shot_to_json(bare_shot(shot)));
   record.set_lacks_motion(shot.lacks_motion);
-  if (has_later_keys(request.shot(), shot)) mark_later_keys(record);
   if (record.ByteSizeLong() > kMaxRecordBytes) {
     throw BadInput(
         "the shot names {} images, and with its settings that is more than a farm records",

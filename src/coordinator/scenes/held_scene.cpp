@@ -73,7 +73,7 @@ pb::SceneRecord HeldScene::parse_record(const std::string& key, const std::strin
   return record;
 }
 
-// Its other blobs become strays, which last long enough for the farm to go back to their version.
+// The scene's other blobs become strays, which are kept for `--keep-unused`.
 void HeldScene::set_unreadable() {
   if (!is_readable_) return;
   is_readable_ = false;

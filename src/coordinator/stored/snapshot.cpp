@@ -1,5 +1,6 @@
 #include "coordinator/stored/snapshot.h"
 
+#include "coordinator/common/farm_state.h"
 #include "protocol/backup.pb.h"
 #include "protocol/wire/blob_transfer.h"
 
@@ -20,7 +21,9 @@ Election::Entries decode_snapshot(ByteView bytes) {
   if (text_of(bytes.subspan(body.size())) != pack_ids({BlobId::of(body)}) ||
       !snapshot.ParseFromArray(body.data(), static_cast<int>(body.size())))
     throw BadInput("the backup is damaged");
-  return {snapshot.records().begin(), snapshot.records().end()};
+  Election::Entries records(snapshot.records().begin(), snapshot.records().end());
+  refuse_a_later_farm(records, "the farm that made the backup");
+  return records;
 }
 
 }  // namespace ferry

@@ -70,7 +70,7 @@ TEST_F(OldRecords, AJobThatCannotBeDevelopedSaysWhyAndKeepsItsTiles) {
   std::array records = {finished_job(1), finished_job(2), finished_job(3), finished_job(4)};
   replace(records[0], "\"rec709\"", "\"rec2020\"");
   records[1].set_film_format(FilmLayout::kFormat + 1);
-  records[2].set_format(kFormatWithLaterKeys + 1);
+  records[2].set_format(kLatestJobFormat + 1);
   records[3].set_bare_shot("{");
   records[3].set_ending(pb::JobRecord::NONE);
   for (const pb::JobRecord& record : records) store(record);
@@ -84,32 +84,6 @@ TEST_F(OldRecords, AJobThatCannotBeDevelopedSaysWhyAndKeepsItsTiles) {
 }
 
 // It would start the job again, and its workers would then fail it.
-TEST_F(OldRecords, TheLastReleaseCannotReadAJobWithKeysThatItLacksUntilThatEnds) {
-  const auto record_of = [&](const std::string& light) {
-    pb::SubmitRequest request;
-    request.set_shot(R"({"resolution": [32, 32], "lights": [{"intensity": 1, )" + light + "}]}");
-    return new_job_record(request, leader_.scene().record());
-  };
-  const std::string point = R"("type": "point", "position": [0, 0, 0], )";
-  EXPECT_EQ(record_of(point + R"("name": "id")").format(), 1);
-  pb::SubmitRequest posed;
-  posed.set_shot(R"({"lights": [{"type": "mesh", "radiance": 1, "triangles": [[0, 1, 2]],
-      "positions": [[0, 0, 0], [1, 0, 0], [0, 1, 0]], "center": [0, 0, 1]}]})");
-  EXPECT_GT(new_job_record(posed, leader_.scene().record()).format(), 1);
-  posed.set_shot(shot_to_json(parse_shot(posed.shot(), "the shot")));
-  EXPECT_EQ(new_job_record(posed, leader_.scene().record()).format(), 1);
-  pb::JobRecord record = record_of(point + R"("id" : "a")");
-  EXPECT_GT(record.format(), 1);
-  EXPECT_TRUE(ShotStore::is_for_etcd(record));
-  record.set_number(1);
-  store(record);
-  Job& job = elect().jobs().at(1);
-  EXPECT_TRUE(job.is_readable());
-  EXPECT_GT(new_restart_record(job).format(), 1);
-  job.end(pb::JobRecord::CANCELLED, "");
-  EXPECT_EQ(job.intended().format(), 1);
-}
-
 TEST_F(OldRecords, AMalformedRecordCostsOnlyItsOwnJobOrScene) {
   const std::string other_scene = BlobId{1, 2}.hex();
   entries_[HeldScene::kPrefix + other_scene] = "\xff";

@@ -34,14 +34,6 @@ class CopiedFarm(FarmTest):
 
 
 class FarmFile(FarmTest):
-    def test_copies_outlast_a_release_that_writes_it_without_them(self):
-        self.addCleanup(self.ferry, "farm", "down", "--dir", "farm")
-        self.ferry("farm", "up", "--dir", "farm", "--workers", 3, "--copies", 3)
-        file = self.folder / "farm/farm.json"
-        file.write_text(json.dumps({key: value for key, value in json.loads(file.read_text()).items() if key != "copies"}))
-        self.ferry("farm", "up", "--dir", "farm")
-        self.assertEqual(json.loads(file.read_text())["copies"], 3)
-
     def test_a_clients_one_beside_a_nodes_log_does_not_spare_the_node(self):
         self.start_farm(1)
         (worker,) = self.farm.processes("worker")

@@ -10,7 +10,7 @@ import time
 from farm import ALL_AOVS, FarmTest
 from harness import FERRY, ROOT
 from local_farm import wait_until
-from stored_farm import put_record, records_of, restore, stop_nodes
+from stored_farm import VERSION_BAR, put_record, records_of, restore, stop_nodes
 
 sys.path.append(str(ROOT / "python"))
 import ferry
@@ -153,7 +153,7 @@ class ReleasedFarm(FarmTest):
     def test_an_upgrade_that_is_killed_again_and_again_loses_nothing(self):
         """Each try runs a fifth longer, until one has got as far as the restarts."""
         seconds = 0.1
-        while sum(key.startswith(b"/ferry/data/jobs/") for key in records_of(self.farm)) == len(JOBS):
+        while sum(key.startswith(b"/ferry/data/jobs/") for key in records_of(self.farm) if key != VERSION_BAR) == len(JOBS):
             self.assertLess(seconds, 60)
             self.start_all("coordinator")
             self.start_all("worker")

@@ -9,7 +9,7 @@ import sys
 from farm import FarmTest
 from harness import FERRY, ROOT, FerryTest
 from local_farm import wait_until
-from stored_farm import records_of, stop_nodes
+from stored_farm import VERSION_BAR, records_of, stop_nodes
 from test_etcd_members import ask, encode
 
 sys.path.append(str(ROOT / "python"))
@@ -246,7 +246,7 @@ class LaterVersion(FarmTest):
             farm.restart(process, later)
 
         def restarts():
-            return sum(key.startswith(b"/ferry/data/jobs/") for key in records_of(farm)) - len(old)
+            return sum(key.startswith(b"/ferry/data/jobs/") for key in records_of(farm) if key != VERSION_BAR) - len(old)
 
         wait_until(restarts, "the first restart")
         seen = []

@@ -22,15 +22,6 @@ FarmProcess process_from(const Json& json) {
           json.at("command"), json.value("cgroup", ""), json.at("pid")};
 }
 
-// The release 289be607 writes farm.json without `copies`, so the number has a file of its own too.
-constexpr const char* kCopiesFile = ".ferry-copies";
-
-uint32_t copies_in(const Json& json, const std::filesystem::path& dir) {
-  if (json.contains("copies")) return json["copies"];
-  if (!std::filesystem::exists(dir / kCopiesFile)) return FarmSettings().copies;
-  return Json::parse(read_file(dir / kCopiesFile));
-}
-
 }  // namespace
 
 std::optional<FarmRecord> FarmRecord::read(const std::filesystem::path& dir) {
@@ -41,7 +32,7 @@ std::optional<FarmRecord> FarmRecord::read(const std::filesystem::path& dir) {
     FarmRecord farm{json.at("dir"),
                     {json.at("workers"), json.at("worker_memory"), json.at("worker_threads"),
                      json.at("replicas"), json.at("cgroups"), json.contains("token"),
-                     copies_in(json, dir), json.value("store", "")},
+                     json.value("copies", FarmSettings().copies), json.value("store", "")},
                     json.at("port_blocks"),
                     json.at("etcd_peers"),
                     {json.at("coordinators"), json.value("ca", ""), json.value("token", "")}};
@@ -73,8 +64,6 @@ void FarmRecord::write() const {
                    {"etcd_peers", etcd_peers}});
   if (!settings.store.empty()) json["store"] = settings.store;
   for (const FarmProcess& process : processes) json["processes"].push_back(json_of(process));
-  write_file_atomically(std::filesystem::path(dir) / kCopiesFile,
-                        bytes_of(std::to_string(settings.copies)));
   const std::string text = json.dump(2) + "\n";
   if (settings.secure) {
     write_secret_file(path_in(dir), text);
