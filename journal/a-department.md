@@ -1,5 +1,7 @@
 # A department, in the load simulator
 
+**Topic:** Testing. **Question:** Can forty artists share one farm? **Answer:** Their frames are simulated at the production shots' measured costs. **Key number:** -
+
 **Decision:** a department is simulated on the real roles, with each shot reduced to its measured cost. **Date:** 2027-01-08. **Status:** in use.
 
 ## The question

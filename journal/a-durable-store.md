@@ -1,5 +1,7 @@
 # A durable store
 
+**Topic:** The control plane and faults. **Question:** How does a farm outlast all its workers? **Answer:** A folder or a bucket is the last source of every blob and finished tile. **Key number:** All workers destroyed, and no image lost
+
 **Decision:** the store is one more address among a thing's holders, its contents are listed and not recorded, and no key is used twice. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

@@ -1,5 +1,7 @@
 # A value and its course, and what lasts from frame to frame
 
+**Topic:** Finding hits. **Question:** Who decides a camera's or a light's motion? **Answer:** Whoever sets its place. **Key number:** -
+
 **Decision.** The motion of a camera or a light is worked out from its stills. What a sequence must keep is recorded in each frame's scene, as a roster.
 **Date:** 2027-01-09. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Who gets in, and how long images stay
 
+**Topic:** Sharing the farm. **Question:** Whose job is refused when the farm is full? **Answer:** An artist may take more only while holding less than is free. **Key number:** One artist gets half of the queue at most
+
 **Decision.** An artist may take more of the queue, the job list or the image space only while holding less than is free. An image
 is kept for its stated time, and new jobs are refused instead.
 **Date:** 2027-01-04. **Status:** in use.

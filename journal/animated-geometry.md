@@ -1,5 +1,7 @@
 # Animated geometry, and compressed glTF
 
+**Topic:** Importing and baking. **Question:** How does geometry move from frame to frame? **Answer:** Each frame is a scene, pushed as an edit of the one before. What is animated has regions of its own. **Key number:** The workers bake 1 to 6% of a scene for each later frame
+
 **Decision.** Each frame of an animated file is a scene of its own, pushed under the same name as the frame before.
 **Date:** 2027-01-05. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Beams and images on area lights, and factors for lobes
 
+**Topic:** Shading and lights. **Question:** How are cones, profiles and images on area lights sampled? **Answer:** By the shape or by the beam, whichever looks smaller. **Key number:** A deviation of under 0.4 of the mean, down from 2.6
+
 **Decision.** An area light's radiance is multiplied by an `AreaPattern`: a `Beam`, which spots share, and a rectangle's image. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

@@ -1,5 +1,7 @@
 # pbrt's area lights go in the shot
 
+**Topic:** Importing and baking. **Question:** Are pbrt's area lights baked? **Answer:** No: they go in the shot. **Key number:** Moving one changes 130 KB, against 2.5 MB
+
 **Decision.** The pbrt importer puts area lights in the shot, and not in the baked geometry, so moving one needs no new bake.
 **Date:** 2027-01-04. **Status:** in use.
 

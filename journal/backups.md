@@ -1,5 +1,7 @@
 # Carrying a farm to new machines
 
+**Topic:** The control plane and faults. **Question:** How is a farm carried to new machines? **Answer:** A leader stores the records that it read at its election; an empty farm restores them. **Key number:** One election
+
 **Decision:** the leader makes a backup from the records that it read when it was elected, and a new, empty farm restores it into itself.
 **Date:** 2027-01-08. **Status:** in use.
 

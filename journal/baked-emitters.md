@@ -1,5 +1,7 @@
 # Changing what was baked to glow
 
+**Topic:** Importing and baking. **Question:** How does a shot change what was baked to glow? **Answer:** A factor and a group for each object, applied wherever a glow is sampled or hit. **Key number:** No stored format changes, and kept hits stay good
+
 **Decision:** a shot's `emitters` gives objects a gain, a tint and a group. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

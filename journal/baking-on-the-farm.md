@@ -1,5 +1,7 @@
 # Baking on the farm
 
+**Topic:** Importing and baking. **Question:** How do the workers bake a client's file? **Answer:** The client deals triangles into cells, and sends only the cells that changed. **Key number:** A 1% edit sends 3 to 9% of the first push, in the median
+
 **Decision.** The client reads the source and deals its triangles into cells. The workers bake the cells, and only cells that have
 changed are sent again.
 **Date:** 2027-01-04. **Status:** in use. [many-readers.md](many-readers.md) replaces the four readings of the source.

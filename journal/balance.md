@@ -1,5 +1,7 @@
 # Keeping every worker busy
 
+**Topic:** Balance. **Question:** How is every worker kept busy? **Answer:** By work stealing, with speculation on overdue pieces. **Key number:** The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62
+
 **Decision.** Workers steal pieces from keepers that are behind, and a piece that is overdue is given
 out again. This entry calls those "lending" and "racing". Learned patches have since gone
 ([balancing-controllers.md](balancing-controllers.md)), and a thief now keeps to the same victims ([new-views.md](new-views.md)).

@@ -1,5 +1,7 @@
 # Which balancing controllers pay
 
+**Topic:** Balance. **Question:** Which balancing mechanisms pay? **Answer:** Each was switched off in turn, and three were deleted. **Key number:** Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8
+
 **Decision.** Learned patches, the scattered order of tiles and foresight in buying replicas are deleted.
 Assigned replicas, fading at a change of view, the leader's suggestions of victims, and speculation stay.
 **Date:** 2027-01-05. **Status:** in use.

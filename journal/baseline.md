@@ -1,5 +1,7 @@
 # The baseline
 
+**Topic:** Measurements. **Question:** Where did the untuned farm stand? **Answer:** Imbalance cost most, and forwarding came second. **Key number:** 3 to 24 times as long as one process
+
 **Finding.** Before any tuning, a farm took 3 to 24 times as long as one process. Imbalance cost most, and forwarding came second.
 **Date:** 2027-01-04. **Status:** overtaken by later work.
 

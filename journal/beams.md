@@ -1,5 +1,7 @@
 # Beams of camera rays
 
+**Topic:** Finding hits. **Question:** Can the camera rays of a pixel share their walk? **Answer:** Yes: one beam lists what they may meet, and the one caster does the rest. **Key number:** Casts take 0.94 to 0.98 of the time outdoors
+
 **Decision.** When 32 or more rays in a row leave one point in nearly one direction, one beam opens their nodes for them. They then start from
 a short chain of nodes that lists what the beam came to. **Date:** 2027-01-08. **Status:** in use.
 

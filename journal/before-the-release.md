@@ -1,5 +1,7 @@
 # What changed between the builds before the first release
 
+**Topic:** Measurements. **Question:** What changed between the builds before the first release? **Answer:** Every stored format, the protocol and the pixels. **Key number:** -
+
 **Finding.** The correctness fixes changed every stored format, so scenes had to be pushed again, in part or whole, at several steps.
 **Date:** 2027-01-06. **Status:** a record. [stored-formats.md](stored-formats.md) says why that cannot happen after 289be607, and [CHANGELOG.md](../CHANGELOG.md) has the steps that still matter.
 

@@ -1,5 +1,7 @@
 # Beside Cycles
 
+**Topic:** Measurements. **Question:** How fast is the kernel beside Cycles? **Answer:** Faster on the kitchen, with less noise. **Key number:** 1.1 to 1.2 times Cycles 3.4 and 1.6 to 1.8 times 4.5, with every core busy
+
 **Finding.** Ferry's kernel traces the kitchen faster than Cycles on the same cores, and with less noise. With every core busy it does 1.1 to 1.2 times
 the paths of Cycles 3.4, where the aim was 1.4, and 1.6 to 1.8 times those of Cycles 4.5.
 **Date:** 2027-01-04. **Status:** current.

@@ -1,5 +1,7 @@
 # Knowing where blobs are, without a census
 
+**Topic:** Storage and memory. **Question:** How does the leader know where blobs are? **Answer:** It follows each worker's changes, a page at a time. **Key number:** It replaced a census that took 1.1 s of the leader's loop at 1,000 workers
+
 **Decision.** The leader follows each worker's blobs as pages of changes, at its own pace, and a request asks only the
 holders of the blobs in question.
 **Date:** 2027-01-05. **Status:** in use since 60a49dd.

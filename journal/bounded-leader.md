@@ -1,5 +1,7 @@
 # The leader's work follows what has changed, not what the farm holds
 
+**Topic:** The control plane and faults. **Question:** How does the leader keep up with a large farm? **Answer:** It closes finished jobs, sends only changes, and limits the work of each tick. **Key number:** After a death its longest callback is 6 ms, down from 83 s
+
 **Decision.** A finished job is closed: the leader keeps its record and its keepers' packed reports, and repairs images from a
 queue. Scenes are surveyed by their changes. Plans carry changes. Every review has a limit for each tick.
 **Date:** 2027-01-05. **Status:** in use.

@@ -1,5 +1,7 @@
 # The build and the bundle
 
+**Topic:** Clients and operations. **Question:** How does Ferry run with nothing installed? **Answer:** A static launcher starts the bundled loader. **Key number:** -
+
 **Decision.** The bundle is a folder with Ferry's libraries and their loader, which a static launcher starts. It runs on a machine
 with nothing installed.
 **Date:** 2027-01-04. **Status:** in use.

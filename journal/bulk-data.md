@@ -1,5 +1,7 @@
 # Bulk data goes through a gateway on every coordinator
 
+**Topic:** Clients and operations. **Question:** How do images and uploads avoid the leader's loop? **Answer:** Through a gateway on every coordinator. **Key number:** A 4K fetch takes 0.04 s of that loop, down from 0.21
+
 **Decision.** Images, uploads and reads of blobs are carried by a gateway that every coordinator runs, standbys too, on a
 loop and connections of its own. Clients still never talk to workers.
 **Date:** 2027-01-05. **Status:** in use.

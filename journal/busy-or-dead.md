@@ -1,5 +1,7 @@
 # Telling a busy node from a dead one
 
+**Topic:** The control plane and faults. **Question:** Is a silent node busy, or dead? **Answer:** A TCP probe asks its kernel. **Key number:** A dead machine is announced within 1.5 s, down from 3
+
 **Decision.** A silent node's port is probed with a bare TCP connection. If its kernel accepts, the node is only busy and is given
 several seconds. If not, it is dead at once. A new leader changes nothing that works. A worker is slow only if it is starved of CPU.
 **Date:** 2027-01-05. **Status:** in use.

@@ -1,5 +1,7 @@
 # A camera's course within its shutter
 
+**Topic:** Shading and lights. **Question:** How does a camera follow its course within the shutter? **Answer:** By keys where a straight line is furthest from it. **Key number:** 31 keys at most
+
 **Decision.** A shot's `motion` may have up to 31 keys on the way, with straight lines between them. The importer picks them.
 **Date:** 2027-01-08. **Status:** in use.
 

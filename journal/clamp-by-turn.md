@@ -1,5 +1,7 @@
 # Where a sample is clamped, and what room a served region keeps
 
+**Topic:** Rays between workers. **Question:** Why did a clamp leave workers idle? **Answer:** Open pieces kept every sample. A sample is clamped where it is traced, unless it is split. **Key number:** A simulated cold frame idles 9%, down from 26%
+
 **Decision.** A sample whose rays all end in one turn is clamped by the thread that traces it. Only a sample that is split over turns goes home by
 itself, and it takes room there only until its pixel is final. A served region that no ray visits leaves its room to the replicas.
 **Date:** 2027-01-08. **Status:** in use. It has [run on 400 workers](wide-runs.md).

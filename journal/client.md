@@ -1,5 +1,7 @@
 # The client: finding the leader, and fetching the image
 
+**Topic:** Clients and operations. **Question:** How does a client get past a frozen coordinator? **Answer:** It probes on a second connection, and tries each coordinator briefly at its start. **Key number:** 0.23 s, down from 3.0
+
 **Decision.** A client tells a frozen coordinator from a slow one by probing it on a second connection, and tries each coordinator
 briefly when it starts.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.

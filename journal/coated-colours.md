@@ -1,5 +1,7 @@
 # The colour under a coat
 
+**Topic:** Importing and baking. **Question:** Why was coated orange redder than pbrt's? **Answer:** pbrt is spectral, so the importer fits a spectrum. **Key number:** Luminance 1.004 of pbrt's, down from 1.040
+
 **Decision.** The pbrt importer fits a spectrum to a coated material's colour, because pbrt is spectral and an RGB coat would look
 redder.
 **Date:** 2027-01-04. **Status:** in use.

@@ -1,5 +1,7 @@
 # Collecting blobs
 
+**Topic:** Storage and memory. **Question:** When may a blob be deleted? **Answer:** The worker offers it, the leader chooses, and any later use withdraws the offer. **Key number:** 1,000 simulator seeds passed, 712 with a change of leader
+
 **Decision.** A worker offers the blobs that its plan does not want, and the leader chooses which to delete. Any later use of a blob
 withdraws the offer.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.

@@ -1,5 +1,7 @@
 # Colour spaces and OpenColorIO
 
+**Topic:** Clients and operations. **Question:** What is rendered in which space? **Answer:** Colours are baked in Rec. 709, and converted as they are shaded. OpenColorIO acts on the client. **Key number:** -
+
 **Decision:** scenes and shots stay in linear Rec. 709. A shot that asks for ACEScg has each colour converted as it is shaded. OpenColorIO
 transforms the finished image on the client, in the Python of its wheel. **Date:** 2027-01-05. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Conceding for room
 
+**Topic:** The control plane and faults. **Question:** What gives way when an accepted job has no room? **Answer:** The spread of copies, a step at a time. **Key number:** -
+
 **Decision.** A worker's presence must never stop an accepted job that would end without it. For such a job the farm gives up the least spread of copies that lets it run, and only while it runs. Artists take turns at scarce room. **Date:** 2027-01-09. **Status:** in use.
 
 ## The problem

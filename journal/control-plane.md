@@ -1,5 +1,7 @@
 # State, not events; and one fenced key
 
+**Topic:** The control plane and faults. **Question:** How do the leader and the workers agree? **Answer:** They exchange state and not commands, under one fenced key in etcd. **Key number:** -
+
 **Decision.** The leader and the workers exchange state, not commands. One key in etcd elects the leader and fences its writes.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

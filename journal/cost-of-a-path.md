@@ -1,5 +1,7 @@
 # The cost of a path, apart from casting
 
+**Topic:** Shading and lights. **Question:** What is left when the profile of shading is flat? **Answer:** Waits for memory, copies of records, and work done a lane at a time. **Key number:** All but casting takes 0.65 to 0.74 of the time
+
 **Decision.** A batch of 64 hits waits for memory together, and what was still done a lane at a time is done in lanes. A smooth sky gets few light samples. Shading is not built for AVX-512.
 **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # What the fixes since d44ac740 cost
 
+**Topic:** Measurements. **Question:** What have the fixes since d44ac740 cost? **Answer:** Nothing that shows in a frame. Animated stages are read more slowly. **Key number:** 30 to 50% more CPU to bake one
+
 Fixes that nobody measured once made the farm 2.5 times slower, so the main job is timed by turns with d44ac740 on a machine that runs nothing else.
 The farm has 16 workers of 192 MB and no store. The scene is a harbor of 200 MB, and frames are 960x540.
 

@@ -1,5 +1,7 @@
 # Costly paths on a large farm
 
+**Topic:** Rays between workers. **Question:** Why did fur and smoke leave 400 workers idle? **Answer:** Homes hoarded paths, and the last ones hopped a thousand times. **Key number:** A working frame of `regatta` takes 16 s, down from 26
+
 **Decision.** A home has out at most an eighth of its share of a job. Paths of many rays get smaller turns. In a turn of few rays, the hop of a path through fur, skin or smoke pays much more toward a replica.
 **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Curves and hair
 
+**Topic:** Importing and baking. **Question:** How are hairs stored and hit? **Answer:** As straight segments with a hit in closed form, under boxes that turn and move with them. **Key number:** 352 bytes a moving hair; equal noise in 0.34 to 0.39 of Cycles' time
+
 **Decision.** A curve is baked into straight segments, which have an exact hit and a tree of their own. Its nodes turn to follow the hairs, and move with them.
 **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Denoising on the farm
 
+**Topic:** Shading and lights. **Question:** Who denoises a farm's image? **Answer:** The workers, in blocks that the client deals. **Key number:** Seams under one level of 255, with 80 pixels of overlap
+
 **Decision.** When a job is done, its client deals blocks of the image to the workers, which denoise them with 80 pixels of overlap, each in a process of its own.
 **Date:** 2027-01-08. **Status:** in use.
 

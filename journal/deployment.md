@@ -1,5 +1,7 @@
 # The config file, the units and the Slurm script
 
+**Topic:** Clients and operations. **Question:** How is a farm configured and run? **Answer:** By one TOML file, under systemd or Slurm. **Key number:** -
+
 **Decision.** One TOML file configures every role, with the commands' own options as its keys. A farm runs under systemd or Slurm.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Depth by the kind of scattering
 
+**Topic:** Shading and lights. **Question:** How can a path have hundreds of vertices without paying credit for them? **Answer:** They spend 65,536ths of its last credit. **Key number:** A path starts with 18 credits, and not 594
+
 **Decision.** Hair, collisions and the starts of walks are counted apart from bounces, and are paid for in 65,536ths of a path's last credit.
 **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Showing a render in tev
 
+**Topic:** Clients and operations. **Question:** How is a slow viewer kept from slowing the render? **Answer:** A thread keeps its own copy, and a set of stale tiles. **Key number:** No cost to the workers that could be measured
+
 **Decision.** A thread keeps its own copy of the picture and a set of stale tiles, so a slow or absent viewer cannot slow the
 render.
 **Date:** 2027-01-04. **Status:** in use.

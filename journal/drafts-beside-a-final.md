@@ -1,5 +1,7 @@
 # A draft beside a final
 
+**Topic:** Sharing the farm. **Question:** Why was a draft slow beside a final? **Answer:** Replicas followed the final's rays. They now follow the first job in line. **Key number:** Five small jobs in 10 to 12 s, down from 14 to 15
+
 **Decision.** Replicas are chosen for a scene's first job in line, so a final's rays cannot take the cache from a draft.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

@@ -1,5 +1,7 @@
 # Verdicts on the first 112 promises, up to d44ac740
 
+**Topic:** Measurements. **Question:** Which held up to d44ac740? **Answer:** The first 112, with their evidence, and where the manual promised less. **Key number:** -
+
 P1 to P80 were drawn from the brief, README.md, docs/ and the `--help` texts at 50a9a74, before any of the source was read. The numbers are
 frozen: add rows at the end, and never renumber or weaken one. "brief N" is the Nth of the five promises that Ferry was built to keep, which are
 the five sections of [docs/promises.md](../docs/promises.md). "Before" means in real time, over all clients. Where the documents promised less than

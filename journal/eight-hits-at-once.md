@@ -1,5 +1,7 @@
 # Eight hits at once
 
+**Topic:** Shading and lights. **Question:** Can shading use SIMD and keep its bits? **Answer:** Yes, with one hit in each lane. **Key number:** Whole frames 1.22 to 1.30 times as fast
+
 **Decision.** Hits are shaded eight at a time, one in each SIMD lane, so that no hit's bits depend on its neighbours.
 **Date:** 2027-01-04. **Status:** in use.
 

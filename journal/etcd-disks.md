@@ -1,5 +1,7 @@
 # An etcd member that comes back with the wrong disk
 
+**Topic:** The control plane and faults. **Question:** What does etcd do with an old or empty disk? **Answer:** It exits, or it votes and can lose an acknowledged write. **Key number:** One of five cases lost a write
+
 **Finding.** An etcd member that comes back with an old or empty disk either exits, or votes and can lose an acknowledged write.
 **Date:** 2027-01-04. **Status:** overtaken by later work.
 

@@ -1,5 +1,7 @@
 # An etcd member with an empty, old or damaged disk
 
+**Topic:** The control plane and faults. **Question:** May an etcd member with a doubtful disk vote? **Answer:** `ferry etcd` holds it back until its vote is harmless. **Key number:** Without the wait, a write was lost in 8 runs of 8
+
 **Decision.** `ferry etcd` holds back a member whose disk may be old, empty or damaged, until its vote can do no harm.
 **Date:** 2027-01-04. **Status:** in use.
 

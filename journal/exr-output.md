@@ -1,5 +1,7 @@
 # Writing the image
 
+**Topic:** Clients and operations. **Question:** How soon after the last sample is the file written? **Answer:** Keepers compress tiles, and the client appends them during the frame. **Key number:** 0.05 to 0.07 s added to a 4K frame on a local farm
+
 **Decision.** On a farm, keepers develop and compress each final tile, and the client appends it as it is to a tiled EXR while the frame still
 renders. `ferry render`, `ferry preview` and the web page, which have the whole image at hand, write run-length coded scan lines.
 **Date:** 2027-01-05. **Status:** in use.

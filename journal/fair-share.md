@@ -1,5 +1,7 @@
 # Sharing the farm among artists
 
+**Topic:** Sharing the farm. **Question:** In what order do artists' jobs run? **Answer:** By fair queueing, with a head start for a job that is near its goal. **Key number:** First previews in 1.1 s at p95, down from 26.3
+
 **Decision.** Artists share the farm by fair queueing, with a head start for a job that is near its first preview or its end.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

@@ -1,5 +1,7 @@
 # A clock that outlasts elections
 
+**Topic:** The control plane and faults. **Question:** How does time outlast an election? **Answer:** etcd counts the time for which the farm has been led. **Key number:** -
+
 **Problem.** Each leader measured `keep-images` and `keep-unused` from its own election, and a backup is an election. With backups more often than those times, nothing expired, and a full farm refused every job
 ([the bug](bugs/regular-backups-stop-expiry.md)). Blobs that only a backup pinned became strays at the next backup, and so never left the store.
 

@@ -1,5 +1,7 @@
 # What a fault costs
 
+**Topic:** The control plane and faults. **Question:** What did each fault cost on 32 workers? **Answer:** Every fault stayed within its limit. **Key number:** A killed worker retried 2.6% of the paths
+
 **Finding.** On 32 workers, every kind of fault cost less time than its limit.
 **Date:** 2027-01-04. **Status:** overtaken by later work.
 

@@ -1,5 +1,7 @@
 # The film needs no consensus; only its counts do
 
+**Topic:** The control plane and faults. **Question:** How does each sample count exactly once? **Answer:** Two workers keep each tile's exact sums, and etcd has only its count. **Key number:** 530 MB of sums for a 4K frame stay out of etcd
+
 **Decision.** Two workers keep each tile's exact sums, and etcd records only its sample count.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

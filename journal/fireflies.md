@@ -1,5 +1,7 @@
 # Fireflies: a clamp, and regularization from the ray cone
 
+**Topic:** Shading and lights. **Question:** How are fireflies removed? **Answer:** By a clamp, and by regularization. **Key number:** The waterfront loses 4.4% of its light
+
 **Decision.** A shot may ask for `clamp` and `regularize`. The clamp limits a sample's indirect light, and regularization raises
 roughness to 0.4. The harbor's shots ask for both, with a clamp of 10, or 3 in the street. **Date:** 2027-01-05. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # The top is fitted to a sample of the rays
 
+**Topic:** Finding hits. **Question:** Why does a ray open twice as many nodes in the harbor as in the kitchen? **Answer:** A build by area ignores the view. The top is now fitted to a sample of the rays. **Key number:** A quarter to a half fewer nodes in a worker's patch; casts take 0.84 to 0.94 of the time
+
 **Decision.** Casters report one ray in 251. The keeper holds 1,024 of the recent ones, and the hot nodes of each new top are moved and collapsed
 by how many of those cross them. **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Bounding the rays in flight
 
+**Topic:** Rays between workers. **Question:** What bounds the rays in flight? **Answer:** Fixed credit at each home and a send window for each peer. Rays that cannot go on return home. **Key number:** 38 frames on real machines retried no path
+
 **Decision.** No worker throws rays away because it is busy. A ray that cannot go on is returned to its home, which has room for it,
 and is routed afresh a little later. Each sender has a window for each peer, which only the peer's echo opens. A home's window of
 credit follows its memory ([how](bugs/tight-farm-sheds-its-work.md)).

@@ -1,5 +1,7 @@
 # Fog, absorption and camera motion
 
+**Topic:** Shading and lights. **Question:** How are fog, absorption and camera motion rendered with no bake? **Answer:** Fog is a closed form, and every ray lights one point in it. **Key number:** Within 0.4% of Mitsuba 3's mean
+
 **Decision.** Fog is a closed form in the shot. Every ray is dimmed by it and lights one point in it, and only the path's next ray is left to
 chance. A ray carries the number of the one absorbing solid that it is in. A sample's time is drawn where its camera ray is made.
 **Date:** 2027-01-05. **Status:** in use.

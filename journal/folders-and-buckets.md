@@ -1,5 +1,7 @@
 # Talking to a shared folder or an S3 bucket
 
+**Topic:** The control plane and faults. **Question:** How does a node talk to a store that may hang? **Answer:** By blocking calls on threads that nobody joins, with libcurl for S3. **Key number:** A call ends after 20 s with no progress
+
 **Decision:** blocking calls, on up to sixteen threads that exist only while there are calls. S3 is libcurl with its own signing, and pugixml.
 **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Rays go to the geometry
 
+**Topic:** Rays between workers. **Question:** Do rays move, or geometry? **Answer:** Rays move, peer to peer and with no stack. **Key number:** 1.07 hops a path with tight boxes, 6.25 with bare cells
+
 **Decision.** Rays move to the geometry, from worker to worker and with no traversal stack.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

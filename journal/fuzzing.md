@@ -1,5 +1,7 @@
 # Fuzzing, sanitizers and a siege
 
+**Topic:** Testing. **Question:** Can hostile bytes crash a node? **Answer:** Fuzzers cover the inputs and the wire, under sanitizers. **Key number:** 11 findings in the first runs
+
 **Decision.** Fuzzers cover the input formats and the wire, and run under the sanitizers.
 **Date:** 2027-01-04. **Status:** in use.
 

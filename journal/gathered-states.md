@@ -1,5 +1,7 @@
 # Gathering tile states into fewer files
 
+**Topic:** Rays between workers. **Question:** Need every tile state have a file of its own? **Answer:** Yes: gathering them was reverted. **Key number:** It saved 0.1 s, and cost a quarter more disk
+
 **Tried.** A tile's states between its first and its last waited up to 400 ms, to share a file. **Date:** 2027-01-08. **Status:** reverted.
 
 **The problem.** A frame of 64 samples writes six states of each tile on two disks, which is 100,000 at 4K. Group commit gathers only what arrives during a sync, and those disks synced in a millisecond. So nearly

@@ -1,5 +1,7 @@
 # When a leader gives way, and which workers are given a task
 
+**Topic:** The control plane and faults. **Question:** When is a leader or a worker with one lasting fault passed over? **Answer:** Once another has shown that it would do better. **Key number:** -
+
 **Decision:** a standby takes over only from a leader with a lasting fault, and only once it has shown that it would do better. A worker is spared the chore that it cannot run. **Date:** 2027-01-09. **Status:** in use.
 
 ## The problem

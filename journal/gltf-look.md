@@ -1,5 +1,7 @@
 # Making a glTF file's first render look right
 
+**Topic:** Importing and baking. **Question:** How does a glTF file look right at once? **Answer:** It gets default lights, and its units pass unchanged. **Key number:** Within 0.001 of Cycles' mean on one sample scene
+
 **Decision.** A glTF file with no lights gets default ones, and its units pass through unchanged.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Reading glTF
 
+**Topic:** Importing and baking. **Question:** Why not tinygltf? **Answer:** It holds whole buffers, and Ferry reads them by range. **Key number:** A peak of 29 MB, against 826
+
 **Decision.** Ferry has its own glTF reader, which reads buffers by range. tinygltf holds whole buffers in memory.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Guards that count
 
+**Topic:** Testing. **Question:** How does CI notice a loss of speed? **Answer:** It counts what speed depends on, and times nothing. **Key number:** 37 counts
+
 **Decision.** CI runs `./run guards`, which compares 37 counts with a record, and times nothing.
 **Date:** 2027-01-08. **Status:** in use.
 

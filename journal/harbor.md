@@ -1,5 +1,7 @@
 # The harbor
 
+**Topic:** Measurements. **Question:** What scene do the benchmarks use? **Answer:** A generated city whose parts all have the same budget. **Key number:** From 10 MB to 1.5 TB
+
 **Decision.** Tests and benchmarks use a generated city, of any size from 10 MB to 1.5 TB, whose parts all have the same budget.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

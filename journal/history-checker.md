@@ -1,5 +1,7 @@
 # The history checker
 
+**Topic:** Testing. **Question:** Do real farms keep the promises? **Answer:** Clients' histories are recorded under faults, and checked against each promise. **Key number:** Four runs of 21 faults on real machines broke no rule
+
 **Decision.** What real clients send and get back is recorded under faults, and checked against each promise.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # What a hop costs
 
+**Topic:** Rays between workers. **Question:** Why does a hop cost so much? **Answer:** The cost was in waking threads, so turns and messages became large. **Key number:** 280 hops a message, up from 22
+
 **Decision.** Turns and messages are large, because most of a hop's cost was in waking threads.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

@@ -1,5 +1,7 @@
 # Huge pages, and the kernel's last tenth
 
+**Topic:** Finding hits. **Question:** Can regions use huge pages under a cap? **Answer:** Yes, until the cache first evicts. **Key number:** 1.05 times as fast on the kitchen
+
 **Decision.** Regions use huge pages until the cache first has to evict.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # A worker whose disk hangs is down
 
+**Topic:** The control plane and faults. **Question:** What if a worker's disk hangs? **Answer:** Workers time their disk calls, and the leader holds an outlier down. **Key number:** A frame goes on after 11 s, where it had stalled until the disk came back
+
 **Decision.** Workers time their own disk calls, and the leader holds down a worker whose call has waited far longer than is usual on
 the farm. **Date:** 2027-01-05. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Why two of a thousand workers passed their memory cap
 
+**Topic:** Storage and memory. **Question:** Why did two of 1,000 workers pass their cap? **Answer:** Most likely through an uncounted second copy of the index. **Key number:** A peak of 78 MB, down from 115
+
 **Decision.** A worker never holds a second, uncounted copy of a scene's index, and counts the tables that it derives from it.
 **Date:** 2027-01-05. **Status:** in use. Not yet run again on 1,000 workers.
 

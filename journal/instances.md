@@ -1,5 +1,7 @@
 # Instanced scenes divide among the workers
 
+**Topic:** Finding hits. **Question:** How is an instanced scene divided? **Answer:** Prototypes are cut into regions, and a ray carries up to four instances. **Key number:** 20 GB of prototypes and 20 M instances on 64 workers of 1 GB
+
 **Decision.** Instances are listed only in the regions where they stand. Nearly every prototype is cut into
 regions of its own, its parts, which are placed, cached and replicated like any other. A ray takes the transforms of up to four
 instances with it, and goes from one part's holder to the next. No node needs all the prototypes or all the instances.

@@ -1,5 +1,7 @@
 # Job numbers are drawn at random, in runs
 
+**Topic:** The control plane and faults. **Question:** How does a restored farm avoid giving a number twice? **Answer:** Each leader draws random runs of nine-digit numbers. **Key number:** One chance in 900,000 for each run
+
 **Decision:** each leader draws runs of 1,000 nine-digit numbers, and a job's order is a separate field. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Workers that come and go
 
+**Topic:** The control plane and faults. **Question:** How do workers join and leave? **Answer:** A newcomer takes runs of regions from the others. A drain reuses the ordinary repairs. **Key number:** Stopping a drained worker retried no path
+
 **Decision.** A worker that joins takes runs of regions from the others. A drain stops counting a worker's copies, and the ordinary
 repairs do the rest.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.

@@ -1,5 +1,7 @@
 # What to keep between relights
 
+**Topic:** Rays between workers. **Question:** What is kept between relights? **Answer:** Each cast's answer, under a hash of its ray. **Key number:** 1.2 to 1.6 times as fast with every light moved, for 4 to 7% of a new view
+
 **Decision.** A worker keeps each cast's answer under a hash of its ray, and shades everything again. It keeps hits and not vertices. Thieves claim the pieces that they had.
 **Date:** 2027-01-08. **Status:** in use, and since joined by [trails](trails.md), which do keep vertices. These figures are from one busy machine.
 

@@ -1,5 +1,7 @@
 # The kernel's speed
 
+**Topic:** Finding hits. **Question:** What else makes the kernel faster? **Answer:** Removing stalls on narrow stores. Most other ideas lost. **Key number:** 1.07 to 1.10 times as fast
+
 **Decision.** Stalls on narrow stores were removed from the kernel. Most other ideas for speeding it up lost.
 **Date:** 2027-01-04. **Status:** in use.
 

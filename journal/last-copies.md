@@ -1,5 +1,7 @@
 # A last copy is repaired at once, and the repair is undone if the worker returns
 
+**Topic:** The control plane and faults. **Question:** How soon is a lost copy made again? **Answer:** At once, and the repair is undone if the worker returns. **Key number:** 1.5 s, down from 10
+
 **Decision:** repairs begin 1.5 s after a worker was last heard. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

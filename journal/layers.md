@@ -1,5 +1,7 @@
 # Light groups, Cryptomatte and more samples, with the same bits
 
+**Topic:** Shading and lights. **Question:** How do light groups, Cryptomatte and refinement stay exact? **Answer:** Each is summed in integers, in rounds that all homes share. **Key number:** A pixel keeps the 16 objects that it sees most
+
 **Decision.** Light groups, Cryptomatte and refinement are all summed in integers, in rounds of samples that every home shares.
 **Date:** 2027-01-04. **Status:** in use.
 

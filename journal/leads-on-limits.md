@@ -1,5 +1,7 @@
 # Leads on time and memory
 
+**Topic:** The control plane and faults. **Question:** Does every command end within its memory? **Answer:** Three more leads were bugs. **Key number:** -
+
 **Decision.** Three of these leads were bugs, and are fixed. **Date:** 2027-01-09. **Status:** done.
 
 The reviewers of d44ac740 left some suspicions that they had no time to follow.

@@ -1,5 +1,7 @@
 # Leaner steps in the caster
 
+**Topic:** Finding hits. **Question:** How near are the caster's steps to what the core can do? **Answer:** Nodes are near. Cut-outs, instances and the stack were not. **Key number:** 3 to 8% of a cast each
+
 **Decision.** A round's cut-outs are read together, an instance is entered without a look at any region, and a ray's stack has rows of a fixed length.
 **Date:** 2027-01-08. **Status:** in use.
 

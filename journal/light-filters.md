@@ -1,5 +1,7 @@
 # Barn doors and blockers
 
+**Topic:** Importing and baking. **Question:** How do barn doors and blockers stay unbiased? **Answer:** They multiply radiance, for samples and hits alike, and change no density. **Key number:** Within 0.5% of closed forms
+
 **Decision:** both are factors on a light's radiance. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

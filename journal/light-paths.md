@@ -1,5 +1,7 @@
 # Light path expressions
 
+**Topic:** Clients and operations. **Question:** How does a ray that stands for several lobes follow a light path expression? **Answer:** Two states for each channel, and chance after the first division. **Key number:** Every partition adds up to an unchanged beauty
+
 **Decision.** One automaton for all a shot's expressions. A ray carries two states for each colour channel, and the share of its light that is in the first. The three passes are expressions too.
 **Date:** 2027-01-08. **Status:** in use.
 

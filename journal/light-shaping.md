@@ -1,5 +1,7 @@
 # Shaped spots: the light tree asks each one how bright it really is
 
+**Topic:** Shading and lights. **Question:** How are IES profiles and gobos sampled? **Answer:** The last node of the light tree weighs each spot by its true beam. **Key number:** Noise of 0.04 under 169 downlights, down from 0.16
+
 **Decision.** A spot may have a radius, an IES profile and a gobo. It stays a light that no ray can meet. Where such a spot is the child of a
 node in the light tree, the node weighs it by its true beam toward the receiver. **Date:** 2027-01-05. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Choosing a light
 
+**Topic:** Shading and lights. **Question:** How is one light chosen from 100,000? **Answer:** By a tree that weighs each cluster's mean light, and not a bound on it. **Key number:** Noise of 0.22, down from 1.04
+
 **Decision.** A light is chosen by a tree that weighs each cluster by its mean light, and not by an upper bound.
 **Date:** 2027-01-04. **Status:** in use.
 

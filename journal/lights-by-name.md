@@ -1,5 +1,7 @@
 # Changing one light by its name
 
+**Topic:** Importing and baking. **Question:** How does a shot change one light of an animated scene? **Answer:** `lights` may be an object, by name. **Key number:** –
+
 **Decision:** `lights` may be an object, by name, as well as a list. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Lights that change size within the shutter
 
+**Topic:** Finding hits. **Question:** How bright is a light that grows within the shutter? **Answer:** As a still light of that size, at each time. **Key number:** -
+
 **Decision.** A light says what it keeps as it grows, its power or its radiance, and the renderer works out the rest at each ray's time. 2027-01-09. In use.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Linking and hidden objects: a filter on hits, and a light tree for each set
 
+**Topic:** Shading and lights. **Question:** How are lights linked to objects, and objects hidden, with no bake? **Answer:** By one filter in the hit test, and a light tree for each list of objects. **Key number:** Under 1% more instructions in a shot that links nothing
+
 **Decision.** A shot's patterns are matched once, when the frame is made, into a table from an object's id to its traits. Rays
 ignore objects through one filter in the hit test. Each list of receivers has a light tree of its own, and a path carries the mask of
 the lists that lack the object it left. **Date:** 2027-01-05. **Status:** in use.

@@ -1,5 +1,7 @@
 # Live lighting
 
+**Topic:** Clients and operations. **Question:** How does an edit reach the screen? **Answer:** As a chain of ordinary jobs from coarse to fine, each of which supersedes the last. **Key number:** 0.17 to 0.19 s at p95 on a local farm
+
 **Decision.** Each edit in `ferry live` is a chain of ordinary jobs from coarse to fine, each of which supersedes the last and is then forgotten.
 **Date:** 2027-01-05. **Status:** in use. It meets its target on one machine, and misses it on one of two views on 64 workers.
 

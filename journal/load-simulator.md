@@ -1,5 +1,7 @@
 # Simulating frames of real size
 
+**Topic:** Testing. **Question:** How is a policy tried at 400 workers without them? **Answer:** The real roles run with a model in place of the tracer. **Key number:** 26.1 s simulated for a frame that took 29.6
+
 **Decision.** `ferry_load_simulator` runs the real roles with a model in place of the tracer, and charges CPU time for turns, for the loop and for
 messages.
 **Date:** 2027-01-05. **Status:** in use, in three tests and for experiments.

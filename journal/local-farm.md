@@ -1,5 +1,7 @@
 # Many local farms on one machine
 
+**Topic:** Clients and operations. **Question:** How do many farms share one machine? **Answer:** Each takes blocks of ports, and a loopback address for etcd. **Key number:** 60 workers start in 4 s
+
 **Decision.** Each local farm takes its own blocks of ports, and its own loopback address for etcd.
 **Date:** 2027-01-04. **Status:** in use.
 

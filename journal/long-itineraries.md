@@ -1,5 +1,7 @@
 # Long itineraries
 
+**Topic:** Rays between workers. **Question:** How does a ray find its place after a hop? **Answer:** Its cursor says how far it has got, and the receiver skips the map before that. **Key number:** A farm 1.6 times as fast on overlapping instances
+
 **Decision.** A ray's cursor says how far it has got, so after a hop the receiver skips the part of the map before that.
 **Date:** 2027-01-04. **Status:** replaced.
 

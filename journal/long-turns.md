@@ -1,5 +1,7 @@
 # What the farm adds to a path
 
+**Topic:** Rays between workers. **Question:** What does the farm add to a path? **Answer:** Long turns in mid-frame, and fewer copies. **Key number:** The loop took 13 to 17% of the CPU time
+
 **Decision.** In mid-frame a worker with the memory takes turns of 25 ms, in place of 1,024 paths. A thief claims its former pieces pass by pass.
 **Date:** 2027-01-08. **Status:** in use. These figures are from one busy machine.
 

@@ -1,5 +1,7 @@
 # What a lost ray costs
 
+**Topic:** Rays between workers. **Question:** What is traced again after a loss? **Answer:** Only the unfinished pixels of attempts that fall silent. **Key number:** Losing 8 of 400 workers retried 2.9% of a frame, down from 21.9%
+
 **Decision.** Whoever may have lost a message tells every home. A home then traces again only the unfinished *pixels* of those attempts that
 fall silent for a second.
 **Date:** 2027-01-05. **Status:** in use.

@@ -1,5 +1,7 @@
 # Macrocells
 
+**Topic:** Importing and baking. **Question:** Must a ray pay for each brick that it crosses? **Answer:** No: it leaps under a majorant that 512 bricks share, and rays wait for memory together. **Key number:** A smoky room 1.8 times as fast, and a cloud 1.6
+
 **Decision.** Up to 8 x 8 x 8 bricks share a majorant and a key, which they are given before the scene is cut. A ray leaps under that majorant, and walks only the bricks that it lands in.
 Sixteen rays are tracked at once. **Date:** 2027-01-08. **Status:** in use.
 

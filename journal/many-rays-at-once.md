@@ -1,5 +1,7 @@
 # Many rays at once
 
+**Topic:** Finding hits. **Question:** How are waits for memory hidden? **Answer:** 64 rays are in flight, and each step is prefetched. **Key number:** 1.07 to 1.58 times as fast
+
 **Decision.** The caster keeps 64 rays in flight and prefetches each one's next step, to hide the waits for memory.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

@@ -1,5 +1,7 @@
 # Many readers, and a second push that reads little
 
+**Topic:** Importing and baking. **Question:** How do many machines read one source, and a second push skip most of it? **Answer:** Every step needs only a summary of each file, and the farm caches those by the file's stamp. **Key number:** 16 readers push 100 GB in 125 s, of which the second copy takes 79.
+
 **Decision.** Every step of a bake's plan needs only a small summary of each file. Summaries are cached on the farm under the file's stamp,
 and that one cache is both how a second push skips files and how the readers of one push share their work.
 **Date:** 2027-01-05. **Status:** in use.

@@ -1,5 +1,7 @@
 # The market on 400 workers, and which flow controllers pay
 
+**Topic:** Balance. **Question:** Can `market` be made faster on 400 workers? **Answer:** Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. **Key number:** 61.7 s, against an aim of 45
+
 **Decision.** Rows of the relay grid get no assignees of their own, and the merged tree stays on wherever rays hop. Three controllers are deleted: the rent for
 stalls, the hurry when a home is short of credit, and the shortcut for heavy parcels. **`market` still misses its 45 s on the slower machines, and is slower than it was at the standard size.**
 **Date:** 2027-01-05. **Status:** in use.

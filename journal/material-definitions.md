@@ -1,5 +1,7 @@
 # Following the definitions of USD's surface shaders
 
+**Topic:** Importing and baking. **Question:** How do USD's surface shaders keep their definitions? **Answer:** The translator does the arithmetic, and the material gains only what it could not say. **Key number:** Under 1% more instructions in a render
+
 **Decision.** The translator does whatever is arithmetic on inputs, and the material gains a parameter only for what it could not say. **Date:** 2027-01-08. **Status:** in use.
 
 **Problem.** See [the bug](bugs/usd-material-not-the-files.md). MaterialX 1.39's graphs for the standard surface, OpenPBR, UsdPreviewSurface and `gltf_pbr` were read input by input, and

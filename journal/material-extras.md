@@ -1,5 +1,7 @@
 # Sheen, anisotropy, texture math and a second UV set
 
+**Topic:** Shading and lights. **Question:** How are sheen, anisotropy and a second UV set added at no cost to other scenes? **Answer:** In arrays that only an extended region stores. **Key number:** 0.2% more instructions at most, and the same bytes
+
 **Decision.** What few materials use is kept in records of its own, which only an extended region stores. Anisotropic metal and sheen get their
 albedos from tables that are integrated at first use. **Date:** 2027-01-05. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # One table of the material's parameters
 
+**Topic:** Shading and lights. **Question:** How does a parameter reach textures, overrides and the schema? **Answer:** From one row of one table. **Key number:** It had been named in 12 to 18 files
+
 **Decision.** `shading/material/parameter_table.h` lists each parameter once, and the shot's schema is generated. **Date:** 2027-01-08. **Status:** in use.
 
 **Problem.** A parameter was named in 12 to 18 files: texture targets, two switches over them, the override and its keys, `lay_over`, `sets_extras_`, the conversion of colours, the USD

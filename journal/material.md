@@ -1,5 +1,7 @@
 # The material: a closed form for layers
 
+**Topic:** Shading and lights. **Question:** How is a layered material evaluated? **Answer:** In closed form, with no random walk. **Key number:** Within 4% of a walk for a smooth coat
+
 **Decision.** A layered material is evaluated in closed form, with no random walk.
 **Date:** 2027-01-04. **Status:** in use.
 

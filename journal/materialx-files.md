@@ -1,5 +1,7 @@
 # Reading a .mtlx file whole
 
+**Topic:** Importing and baking. **Question:** Who says what a .mtlx file means? **Answer:** MaterialX's own library, through one reader of ports. **Key number:** -
+
 **Decision.** A file becomes a document of MaterialX's own library, one function reads its ports, and what is left unread is refused. **Date:** 2027-01-09. **Status:** in use.
 
 **Problem.** Materials and definitions each had a reader of ports, and each knew a different part of the format. Neither noticed what it passed over. See

@@ -1,5 +1,7 @@
 # One merged tree over the hot regions
 
+**Topic:** Finding hits. **Question:** Must a ray that stays at home pay for the map? **Answer:** No: hot regions are copied into one tree in spare memory. **Key number:** 1.45 to 2.14 times as fast in one process, and 1.16 on a short draft
+
 **Decision.** Each worker, and `ferry render`, copies the regions that its rays keep visiting into one tree in spare memory.
 The tree has two levels: an expansion of each region, made once, and a small top that is built again when the set changes.
 Regions are chosen by rent or buy. No blob and no pixel changes. **Date:** 2027-01-05. **Status:** replaced.

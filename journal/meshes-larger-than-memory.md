@@ -1,5 +1,7 @@
 # Reading a mesh that is larger than memory
 
+**Topic:** Importing and baking. **Question:** How is one huge mesh read? **Answer:** Its arrays spill to disk, and are read back in runs. **Key number:** 9.7 M shuffled triangles in 28 MB
+
 **Decision.** A huge mesh's arrays spill to disk, and are read back in runs of triangles.
 **Date:** 2027-01-04. **Status:** in use.
 

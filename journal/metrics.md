@@ -1,5 +1,7 @@
 # Where metrics come from
 
+**Topic:** Clients and operations. **Question:** Where do workers' metrics come from? **Answer:** They ride on heartbeats, and the leader serves them. **Key number:** 27 ms to write the page for 1,000 workers
+
 **Decision.** Workers' metrics travel in their heartbeats, and the leader serves them to Prometheus.
 **Date:** 2027-01-04. **Status:** in use.
 

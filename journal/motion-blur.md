@@ -1,5 +1,7 @@
 # Whatever moves has evenly spaced keys
 
+**Topic:** Finding hits. **Question:** How is what moves hit exactly, and quickly? **Answer:** Evenly spaced keys, one blend, and boxes that move **Key number:** 1.3 to 1.9 times the time of a still scene
+
 **Decision.** A ray's time is a pure function of its key. Whatever moves has keys at evenly spaced times over the baked shutter, which one
 rounded formula blends. The bake makes one item of each span between two keys, and a tree of moving things has boxes that move with them.
 **Date:** 2027-01-08. **Status:** in use.

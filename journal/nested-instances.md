@@ -1,5 +1,7 @@
 # Instances stay nested
 
+**Topic:** Finding hits. **Question:** What does a forest cost? **Answer:** A cut prototype may list instances, eight deep, and a ray carries one composed pose. **Key number:** 10¹¹ leaves in 117 KB
+
 **Decision.** A nest is a cut prototype whose parts list instances. The bake never multiplies nests out. The USD importer chooses which of a stage's
 levels become nests, and multiplies out the others. **Date:** 2027-01-08. **Status:** in use.
 

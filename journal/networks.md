@@ -1,5 +1,7 @@
 # Shading networks as programs
 
+**Topic:** Importing and baking. **Question:** How does a MaterialX network run at each hit? **Answer:** As a straight list of steps on single numbers, for eight hits at once. **Key number:** 1,240 cases agree with MaterialX's GLSL
+
 **Decision.** The translator compiles a network to a straight list of steps on single numbers. One interpreter runs it: at hits, over texels, over voxels, for cut-outs and for displacement.
 **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # A new view on a big farm
 
+**Topic:** Balance. **Question:** Why was a new view slow on 400 workers? **Answer:** Rays queued at hot servers before any replica came. They now return home, and replicas use all free memory. **Key number:** `aerial` in 18.8 s, down from 28.2
+
 **Decision.** Replicas use whatever memory a worker has free, and stay there while there is room. Each
 worker still chooses its own by rent or buy. A congested worker returns rays to their home, and a thief keeps to the victims
 whose replicas it has. The leader plans neither replicas nor patches.

@@ -1,5 +1,7 @@
 # Can a newcomer find the way?
 
+**Topic:** Testing. **Question:** Can a newcomer find the way from the README to the code? **Answer:** Yes, but the two journeys had gaps, and some headers promised too much. **Key number:** Ten behaviours were each found in 2 to 7 files
+
 **Finding:** yes. All ten behaviours were found from the README, the architecture page and the file names, in 2 to 7 files each. The page's two
 journeys had gaps, and a few headers promised more than their code does. **Date:** 2027-01-05. **Status:** mended, apart from the names at the end.
 

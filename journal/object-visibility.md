@@ -1,5 +1,7 @@
 # Objects that cast no shadows, or that some rays do not see
 
+**Topic:** Shading and lights. **Question:** How does an object cast no shadows, with no bias? **Answer:** A path forks where it meets one. **Key number:** -
+
 **Decision.** A path that competes with light sampling forks where it meets an object that stops only it, or only shadow rays. One ray
 goes on for the direct light, and one for the rest. **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # One ledger of room
 
+**Topic:** The control plane and faults. **Question:** Who gets the disks' room? **Answer:** Last copies, then the first job and its scene, then repairs, then the rest, all by volume. **Key number:** -
+
 **Decision.** Room is counted by volume. It goes first to last copies, then to the first job and its scene, then to repairs, and then to the rest of the queue. **Date:** 2027-01-09. **Status:** in use.
 
 ## The problem

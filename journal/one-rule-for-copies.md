@@ -1,5 +1,7 @@
 # One rule for copies, one ledger of room, and one standing for a worker
 
+**Topic:** The control plane and faults. **Question:** Where do copies go, and who counts the room? **Answer:** One rule, one ledger and one standing; neighbours on a ring share copies. **Key number:** 9 fatal partners for each worker, down from 32 to 136
+
 **Decision:** every thing's holders come from `wanted_holders`, and are neighbours on a ring. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

@@ -1,5 +1,7 @@
 # One tree over the regions where they lie
 
+**Topic:** Finding hits. **Question:** Can one caster serve every ray, with no copy of the regions? **Answer:** Yes: a small top over the regions where they lie. An absent region is a leaf. **Key number:** No spare memory is needed; warm frames in one large process take 0.9 to 1.2 times as long
+
 **Decision.** One caster takes every ray, new or forwarded, through one tree: a top or the map, and under that the regions' own nodes and packed leaves.
 A region that is not in memory is a leaf. It replaces the merged copy and the itinerary. **Date:** 2027-01-08. **Status:** in use.
 

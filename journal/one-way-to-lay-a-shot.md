@@ -1,5 +1,7 @@
 # One way to lay a shot over a scene
 
+**Topic:** Importing and baking. **Question:** How does a shot mean the same through every door? **Answer:** One class lays it over the scene, and lights have lasting ids. **Key number:** -
+
 **Decision.** `ShotText::lay_over` alone turns a shot's text and a scene into a job's shot. The commands, `ferry live` and the coordinator call it, and Python sends its changes as they are.
 A light goes by its name, or else by an `id`.
 **Date:** 2027-01-09. **Status:** in use.

@@ -1,5 +1,7 @@
 # Slow acknowledgements, and a job that stands still after a freeze
 
+**Topic:** Sharing the farm. **Question:** Why were submits slow, and a job still, after a freeze? **Answer:** A submit waited for a frozen worker, and now asks another. The job was queued behind thirty others. **Key number:** 4 s at worst to acknowledge
+
 **Decision.** A submit asks another worker if a holder of its shot is slow. The order of jobs after a pause stays as it is. Neither symptom came back at its full size.
 **Date:** 2027-01-08. **Status:** in use.
 

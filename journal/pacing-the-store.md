@@ -1,5 +1,7 @@
 # Pacing the store
 
+**Topic:** The control plane and faults. **Question:** How do hundreds of workers share a small store? **Answer:** The leader has one window for all uploads, and each node one for its reads. **Key number:** At most 1 GB of blobs on its way in
+
 **Decision:** the leader has one congestion window for all uploads of blobs, and each node has its own for reads and for packs. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

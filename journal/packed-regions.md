@@ -1,5 +1,7 @@
 # Regions packed without loss
 
+**Topic:** Storage and memory. **Question:** How small can a region be, with every bit kept? **Answer:** The leaves of a node share vertices, stored as differences of their bits. **Key number:** 22 to 23 bytes a triangle, down from 31 to 39
+
 **Decision.** The leaves of a node make a cluster with vertices of its own. Positions are stored in whole bytes, and attributes in bits with a
 palette. Rays read both where they lie. **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Packets, windows, and what left a frame's end idle
 
+**Topic:** Rays between workers. **Question:** Why did links crawl on 400 workers? **Answer:** They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. **Key number:** A p99 delay of 0.7 s on one machine, down from 13.5
+
 **Decision.** A node that can afford it gives each link its whole buffer at once. On a smaller one a link begins with 4 KB, and its packets grow with its window.
 Links use Reno and back off for a second at most. The sender counts and logs broken links and late messages.
 **Date:** 2027-01-08. **Status:** in use. It has [run on 400 workers](wide-runs.md).

@@ -1,5 +1,7 @@
 # Proxies for hot texture pages, and a first pass that does not wait
 
+**Topic:** Rays between workers. **Question:** How do 400 workers get the pages of one texture? **Answer:** Through caches on the relay grid, chosen by a hash. **Key number:** A cold preview takes 10 s, down from 26
+
 **Decision.** A server that many workers want declines their calls, and they fetch its pages through caching proxies on the relay grid. The rays and page calls of a first pass leave at once, unless
 their link has just sent others. **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Cutting a scene into regions
 
+**Topic:** Importing and baking. **Question:** Where are regions cut? **Answer:** At planes that come from a sample and snap to a grid. **Key number:** A 1% edit changes 2.8% of the bytes, against 87% with medians
+
 **Decision.** Regions are cut at planes that come from a sample of the scene and snap to a grid, so that an edit moves few of them.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Passes, half floats and overscan
 
+**Topic:** Clients and operations. **Question:** How is light divided into diffuse and specular, with no extra rays? **Answer:** Each ray carries the share that the first surface gave it. **Key number:** The passes add up to the beauty exactly
+
 **Decision:** each ray carries the share of its light that is diffuse, as the first surface decided it. Half floats and overscan are
 part of the shot, and are applied where tiles are developed. **Date:** 2027-01-05. **Status:** in use.
 

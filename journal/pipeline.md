@@ -1,5 +1,7 @@
 # The API's description, the Python client, and completion
 
+**Topic:** Clients and operations. **Question:** How do the API's description and clients stay true? **Answer:** OpenAPI is generated, and completion asks the program. **Key number:** -
+
 **Decision.** The OpenAPI description is generated from the routes, and shell completion asks the program, so neither can go stale.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Kinds of primitive
 
+**Topic:** Finding hits. **Question:** How is a kind of primitive added? **Answer:** Traversal and the bake are written for a list of kinds, with one `accept()`. **Key number:** Under 1% more instructions, and 1.3% with a second kind
+
 **Decision.** Traversal and the bake are written once, for a list of kinds that is closed at compile time. A region has a tree for each
 kind. `Hit` has a kind, and one `accept()` serves both traversals. **Date:** 2027-01-08. **Status:** in use, with triangles as the one kind.
 

@@ -1,5 +1,7 @@
 # Where primvars lie
 
+**Topic:** Importing and baking. **Question:** Where do primvars lie? **Answer:** In the two sets of uv, or else in a texture that the second points into. **Key number:** No record grew
+
 **Decision.** In a vertex's two sets of uv if they fit, and otherwise in a texture of floats that the second set points into. An instance's number in such a table is a part of its id.
 **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # A printed shot and an animated scene
 
+**Topic:** Importing and baking. **Question:** How does a printed shot follow an animated file? **Answer:** It has a checksum of each value, and those that still match follow the scene. **Key number:** -
+
 **Decision.** The printed shot of an animated file has a checksum of each of its values. Values that still match follow the scene.
 **Date:** 2027-01-08. **Status:** in use.
 

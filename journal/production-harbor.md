@@ -1,5 +1,7 @@
 # The production harbor
 
+**Topic:** Measurements. **Question:** How do workers of 48 MB make a groom or a grid of gigabytes? **Answer:** As series of small parts, of which only those that move name the frame. **Key number:** 100 M hairs and 10^10 voxels
+
 **Decision.** `--production` adds series of small parts to the harbor's own: a patch of one groom, a block of one grid, a tile of woods. Each is a pure function of its name, and only those
 that move have the frame in their names.
 **Date:** 2027-01-08. **Status:** in use.

@@ -1,5 +1,7 @@
 # Rays by region
 
+**Topic:** Rays between workers. **Question:** What if a ray's region is on disk? **Answer:** Rays wait, and one read serves them all. **Key number:** Up to nine tenths fewer reads
+
 **Decision.** Rays that need a region from disk are set aside, so that one read serves them all.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # On real machines
 
+**Topic:** Measurements. **Question:** Does it scale from 16 machines to 64? **Answer:** Warm frames do, and first frames fall short. **Key number:** 3.4 to 5.3 times as fast when warm
+
 **Finding.** From 16 machines to 64, warm frames scale and first frames fall short.
 **Date:** 2027-01-04. **Status:** overtaken by later work.
 

@@ -1,5 +1,7 @@
 # Refusing what cannot be rendered as the file asks
 
+**Topic:** Importing and baking. **Question:** What if Ferry cannot render what a file asks for? **Answer:** It exits 2, unless `--allow` names each kind. **Key number:** 24 kinds
+
 **Decision:** an import that would change the picture ends in exit 2, unless `--allow` names each kind that it met. **Date:** 2027-01-08. **Status:** adopted.
 
 ## The problem

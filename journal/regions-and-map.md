@@ -1,5 +1,7 @@
 # Regions and the map
 
+**Topic:** Finding hits. **Question:** How finely does the map describe a region? **Answer:** With 16 tight boxes. **Key number:** 2.5 MB for 6,400 regions
+
 **Decision.** The map describes each region with 16 tight boxes.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

@@ -1,5 +1,7 @@
 # How a restored farm replaces the old one
 
+**Topic:** The control plane and faults. **Question:** How is a replaced farm kept from harming the restored one? **Answer:** The restore claims the store first, and every farm lists the claims after it acts. **Key number:** One listing for each order
+
 **Decision:** a restored farm keeps the old one's id and folder, but has a lineage of its own. A claim in the store orders the two farms, and the new one relies on no object that the old one could have condemned.
 **Date:** 2027-01-09. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Replicas of hot regions
 
+**Topic:** Balance. **Question:** Who chooses the replicas of hot regions? **Answer:** Each worker, by rent or buy. The leader assigns more where a server is still overloaded. **Key number:** `market` in 5.8 s with assigned replicas, 22.3 s without
+
 **Decision.** Each worker chooses its replicas by rent or buy, and the leader assigns more for servers
 that are still overloaded. This entry calls the workers that hold those "deputies". The limit of 2%, buying sooner and the scattered
 order have since gone: see [new-views.md](new-views.md) and [balancing-controllers.md](balancing-controllers.md).

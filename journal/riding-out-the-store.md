@@ -1,5 +1,7 @@
 # Riding out a store that fails
 
+**Topic:** The control plane and faults. **Question:** What goes on while the store fails? **Answer:** All that does not need it. **Key number:** -
+
 **Decision:** `StoreLink` repeats the calls that fail. A job that has all its samples is treated as finished by all that does not need the store. Textures still come by the page. **Date:** 2027-01-09. **Status:** in use.
 
 ## Where calls are repeated

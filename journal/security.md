@@ -1,5 +1,7 @@
 # Security: how links are protected, how to serve HTTP, and whom to turn away
 
+**Topic:** Clients and operations. **Question:** How are links between nodes protected? **Answer:** By TLS 1.3, with the farm's key as its pre-shared key. It replaced a handshake of our own. **Key number:** 14 KB for each end of a link, and 0.4 ms to open it
+
 **Decision.** Links between nodes are TLS 1.3, with the farm's key as the pre-shared key and an X25519 exchange (c2b5e85). Strangers compete
 for connections only with each other.
 **Date:** 2027-01-05. **Status:** in use. "The first design for links" describes what TLS replaced.

@@ -1,5 +1,7 @@
 # Several scenes in a farm's memory
 
+**Topic:** Sharing the farm. **Question:** How do scenes share memory? **Answer:** They share one pool, and take turns when they do not fit. **Key number:** 2.2 GB read, against 254 GB with no turns
+
 **Decision.** Scenes share one pool of memory on each worker, and take turns when they do not fit together.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # The shadow terminator
 
+**Topic:** Shading and lights. **Question:** How is a coarse mesh's shadow edge smoothed? **Answer:** Only a shadow ray that the flat triangle would refuse is lifted. **Key number:** 0.4% more instructions
+
 **Decision.** Only a shadow ray that the flat triangle would have refused starts from the curved surface. **Date:** 2027-01-05.
 **Status:** in use.
 

@@ -1,5 +1,7 @@
 # A worker that is short of memory
 
+**Topic:** Storage and memory. **Question:** What if a worker's regions do not fit? **Answer:** It evicts little at a time, and reads only for its largest groups of rays. **Key number:** A quarter short costs 2.5 times the CPU time
+
 **Decision.** A farm refuses a scene if one lost worker would leave another more than an eighth short of memory. A worker that is short
 anyway evicts little at a time, reads regions only for its largest groups of waiting rays, and gives up replicas. `ferry status` names it.
 **Date:** 2027-01-05. **Status:** in use.

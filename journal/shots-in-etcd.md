@@ -1,5 +1,7 @@
 # etcd has each job's shot
 
+**Topic:** Storage and memory. **Question:** How does a job outlast every disk that had its shot? **Answer:** etcd has the shot too, compressed. **Key number:** 64 MB for all shots
+
 **Decision:** shots are compressed into etcd, within 64 MB. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

@@ -1,5 +1,7 @@
 # Shots on disk, and a farm that empties itself
 
+**Topic:** Storage and memory. **Question:** Who keeps a job's shot? **Answer:** Two workers, and it counts against the same limit as the image. **Key number:** A 32 MB sky had taken 13 GB of a farm of 400
+
 **Decision.** A job's shot and its images are kept on two workers, and count against the same limit as its image. That limit follows
 the free space of every disk that is up, full ones too.
 **Date:** 2027-01-05. **Status:** in use since 60a49dd.

@@ -1,5 +1,7 @@
 # Simulating backups and restores
 
+**Topic:** The control plane and faults. **Question:** Does every backup restore, whenever a leader dies? **Answer:** Two simulated farms share a store, and a leader is killed between any two steps. **Key number:** -
+
 **Decision:** `ferry_simulator --restores` is a simulation of its own, of several farms on one store. It proves a backup by restoring it.
 **Date:** 2027-01-09. **Status:** in use.
 

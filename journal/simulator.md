@@ -1,5 +1,7 @@
 # The simulator
 
+**Topic:** Testing. **Question:** How are rare combinations of faults found? **Answer:** The real roles run on a seeded clock, network and disk. **Key number:** 10,000 seeds are 198 simulated hours
+
 **Decision.** The real roles run on a seeded clock, network and disk, with random faults and a checker for each promise.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

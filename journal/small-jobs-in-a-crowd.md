@@ -1,5 +1,7 @@
 # Small jobs in a crowd
 
+**Topic:** Sharing the farm. **Question:** Why did drafts still miss among thirty artists? **Answer:** They waited for scenes' turns, and for finals' turns at each hop. **Key number:** The worst drafts took 1.06 and 0.67 of their limit, down from 1.19 and 1.13
+
 **Decision.** A small job runs beside other scenes whenever their regions fit together, and guests follow the fair order. The jobs
 behind a small job take short turns. **Date:** 2027-01-05. **Status:** in use.
 

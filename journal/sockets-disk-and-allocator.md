@@ -1,5 +1,7 @@
 # Sockets, disk and allocator under a hard cap
 
+**Topic:** Storage and memory. **Question:** What else counts against a memory cap? **Answer:** Socket buffers, the page cache and the allocator, so each is bounded. **Key number:** A direct read of 1 MB takes 161 to 304 µs, against 847 to 911
+
 **Decision.** Socket buffers, the page cache and the allocator all count against a worker's memory cap, so each of them is bounded.
 **Date:** 2027-01-04. **Status:** in use.
 

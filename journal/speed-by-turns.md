@@ -1,5 +1,7 @@
 # The speed of the new seams and the farm's fixes, against the release
 
+**Topic:** Measurements. **Question:** What did the new seams cost, and the farm's fixes gain? **Answer:** A local farm is faster than the release, and one process a little slower. **Key number:** 12 to 33% less time; 2% more
+
 **Finding.** A local farm's frames take 12 to 33% less time than at 289be607. One process takes about 2% more, which is the whole of what the new seams were allowed.
 **Date:** 2027-01-08. Nothing here ran on more than one machine.
 

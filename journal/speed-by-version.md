@@ -1,5 +1,7 @@
 # Speed, version by version
 
+**Topic:** Measurements. **Question:** How fast was each build on real machines? **Answer:** It gained until the correctness fixes, which lost it all again. **Key number:** 24.7 s, then 12, then about 30
+
 **Finding.** On 400 workers a frame with new lights went from 24.7 s to between 11 and 16 s, and the correctness fixes then took it to about 30 s.
 **Date:** 2027-01-08. **Status:** a record. [docs/performance.md](../docs/performance.md) has the figures that stand.
 

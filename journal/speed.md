@@ -1,5 +1,7 @@
 # Against one process
 
+**Topic:** Measurements. **Question:** How does a farm of 32 compare with one process? **Answer:** It comes close once its replicas are warm. **Key number:** 1.16 to 1.33 times as long
+
 **Finding.** Once its replicas are warm, a farm of 32 workers takes 1.16 to 1.33 times as long as one process.
 **Date:** 2027-01-04. **Status:** overtaken by later work.
 

@@ -1,5 +1,7 @@
 # How the protocol is modelled
 
+**Topic:** Testing. **Question:** Is every order of events safe? **Answer:** Small Spin models are searched exhaustively. **Key number:** 3.0 M states in the largest
+
 **Decision.** The steps on which the promises rest have small Spin models, which are searched exhaustively.
 **Date:** 2027-01-04. **Status:** in use.
 

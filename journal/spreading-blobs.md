@@ -1,5 +1,7 @@
 # Spreading a blob to a crowd
 
+**Topic:** Storage and memory. **Question:** How does one blob reach every worker? **Answer:** Along a binary tree, in the order of asking. **Key number:** A frame under a new sky in 0.87 s, down from 2.34
+
 **Decision.** A blob's holder arranges those who want it into a binary tree, and each passes chunks on as they arrive. Jobs are loaded
 side by side.
 **Date:** 2027-01-05. **Status:** in use since 60a49dd.

@@ -1,5 +1,7 @@
 # One format for each blob, and released ones read in place
 
+**Topic:** Storage and memory. **Question:** How does a released scene open in every later version? **Answer:** Each blob has one format with optional sections, and released ones are read in place. **Key number:** Nothing is rewritten, and ids stay
+
 **Decision.** A region, an index and a mask each have one format. Sections may be empty or missing from the end, and a material's extras
 may grow. The formats of 289be607 are read in one folder, as views of the old bytes. **Date:** 2027-01-08. **Status:** in use, with the change below.
 

@@ -1,5 +1,7 @@
 # Baking within a fixed memory
 
+**Topic:** Importing and baking. **Question:** How is a scene larger than memory baked? **Answer:** Cells are divided on disk, and each task waits for its memory. **Key number:** 40 M triangles in 82 MB
+
 **Decision.** The baker divides cells on disk, and each task waits until its memory is free.
 **Date:** 2027-01-04. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Subsurface scattering
 
+**Topic:** Shading and lights. **Question:** How does a walk under skin cross regions, overlaps and open edges? **Answer:** Each step is a ray, guided by its weight and height alone. **Key number:** A given noise in 0.4 of Cycles' time
+
 **Decision.** A random walk whose steps are ordinary rays, guided toward the surface, with no state for its six strategies but its weight and height.
 **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Subdivision, displacement and curves
 
+**Topic:** Importing and baking. **Question:** How fine are subdivision surfaces and displacement? **Answer:** As their own curvature needs, one face at a time, with no camera. **Key number:** 38 M triangles in 67 MB
+
 **Decision.** They become triangles at import, one face at a time, at rates that come from their own curvature and not from a camera.
 **Date:** 2027-01-05. **Status:** in use. Most [curves](curves.md) are no longer tessellated.
 

@@ -1,5 +1,7 @@
 # Texture pages under replicas
 
+**Topic:** Rays between workers. **Question:** Fetch a texture page, or send the hit to it? **Answer:** Fetch the page, and park the hit meanwhile. **Key number:** 0.07 hops a path on `street`, against 1.27
+
 **Decision.** A worker fetches a texture page that it lacks, and parks the hit meanwhile. It does not send the hit to the page.
 **Date:** 2027-01-04. **Status:** in use.
 

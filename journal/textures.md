@@ -1,5 +1,7 @@
 # Textures
 
+**Topic:** Shading and lights. **Question:** How are textures stored and filtered? **Answer:** In pages of 32 x 32 texels, at a level that the ray chooses. **Key number:** One sample a pixel reads 2 to 13% of the harbor's textures
+
 **Decision.** Textures are stored in pages of 32 x 32 texels, and the ray alone chooses the MIP level.
 **Date:** 2027-01-04. **Status:** in use.
 

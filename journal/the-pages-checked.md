@@ -1,5 +1,7 @@
 # The two pages, checked
 
+**Topic:** Testing. **Question:** Do the faults that a review found in the two web pages still show? **Answer:** No, though for three the page only says what it has not done. **Key number:** 24 faults, each with a test in Chromium
+
 **Finding.** None of the 24 faults that a review of d44ac740 found in the two web pages shows any more. For rows 6, 18 and 24 that means that the page says what it has not done.
 **Date:** 2027-01-09. **Status:** current.
 

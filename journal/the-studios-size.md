@@ -1,5 +1,7 @@
 # The second run at the studio's size
 
+**Topic:** Measurements. **Question:** How long does a frame of 1.5 TB take? **Answer:** What remains of the second run. **Key number:** 6 to 7 s with new lights
+
 **Finding.** With 1.5 TB on 400 workers of four threads, new lights took 6 to 7 s, and the crops that were checked were exact.
 **Date:** not recorded, but shortly before d44ac740. **Status:** a summary that was written just after the run. Its logs and statistics are lost.
 

@@ -1,5 +1,7 @@
 # Light through thin glass
 
+**Topic:** Shading and lights. **Question:** How does light pass a pane, in any order of regions? **Answer:** A shadow ray notes the pane, and is then retraced in order. **Key number:** n + 1 more rays through n panes, and no noise
+
 **Decision.** A shadow ray passes sheets of glass and only notes that it met one. If nothing opaque blocks it, it is traced again as
 a path that lands on each sheet in turn and is dimmed there. Paths that go straight through a pane keep competing with light sampling.
 

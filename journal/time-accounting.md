@@ -1,5 +1,7 @@
 # Accounting for time, and timing the farm
 
+**Topic:** Clients and operations. **Question:** How does `ferry explain` know where time went? **Answer:** CPU timers sample what each thread is doing. **Key number:** Within one point of `perf`, for about 0.1% of the time
+
 **Decision.** CPU timers sample what each thread is doing, and `ferry explain` reports the result.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

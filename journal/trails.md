@@ -1,5 +1,7 @@
 # Keeping vertices between relights: trails
 
+**Topic:** Rays between workers. **Question:** What more is kept, where there is room? **Answer:** Runs of shaded vertices, under their first ray. **Key number:** 2.2 times as fast with every light moved
+
 **Decision.** Where a worker has the room, it keeps each run of vertices that met no light as a trail, and a relight only samples the lights there. Other vertices stay [kept hits](kept-hits.md).
 **Date:** 2027-01-08. **Status:** in use. These figures are from one busy machine.
 

@@ -1,5 +1,7 @@
 # Messages between workers
 
+**Topic:** Rays between workers. **Question:** When does a message leave, and by which link? **Answer:** By one flush policy, over a relay grid 24 wide. **Key number:** 1.5 M messages a frame on 400 workers, down from 2.5 M
+
 **Decision.** One policy says when a batch leaves (`worker/flow/flush_policy.h`): every 250 ms in the middle of a big frame, and sooner only for a worker
 that is in a hurry or idle. Workers form a grid that is always 24 wide.
 **Date:** 2027-01-05. **Status:** in use. The sections from "Pacing" on describe the

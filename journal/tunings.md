@@ -1,5 +1,7 @@
 # The roles' tunings
 
+**Topic:** Balance. **Question:** Which figures steer batching, stealing, replicas and the order of jobs? **Answer:** They are constants in the source, and this entry has them side by side. **Key number:** -
+
 **Decision.** [docs/protocol.md](../docs/protocol.md) gives each mechanism and its bounds. The figures that decide only speed stay with their constants in the source, where they cannot go stale.
 **Date:** 2027-01-08. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Typed rays
 
+**Topic:** Rays between workers. **Question:** How does a ray gain a field? **Answer:** Each field has one meaning, and only the codec packs them, from one list. **Key number:** Room for 63 parts, and an unused one costs no byte
+
 **Decision.** Every ray has a `RayKey`, each of its fields has one meaning, and only the codec packs them, from one list. One
 `advance()` says what follows a ray's end, for the reference and the workers. Media and the meeting of lights are stages outside
 the shader. 2027-01-08. Adopted.

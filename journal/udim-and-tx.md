@@ -1,5 +1,7 @@
 # UDIM sets and .tx files
 
+**Topic:** Importing and baking. **Question:** When is a UDIM tile chosen? **Answer:** At import, by cutting triangles at tile borders. **Key number:** 5% more triangles on a ball over 100 tiles
+
 **Decision.** A triangle's UDIM tile is chosen at import, where triangles are cut at the tiles' borders.
 **Date:** 2027-01-04. **Status:** in use.
 

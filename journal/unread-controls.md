@@ -1,5 +1,7 @@
 # Refusing what was not read
 
+**Topic:** Importing and baking. **Question:** Which of other renderers' controls are refused? **Answer:** All that nothing has read, unless they are known to be harmless. **Key number:** -
+
 **Decision:** the importers list what is harmless, and refuse whatever else they have not read. **Date:** 2027-01-09. **Status:** adopted.
 
 ## The problem

@@ -1,5 +1,7 @@
 # An upgrade keeps the farm, and starts unfinished jobs again
 
+**Topic:** The control plane and faults. **Question:** What does an upgrade do to an unfinished job? **Answer:** It starts again as a new job, to which the old one points. **Key number:** -
+
 **Decision:** a leader restarts another kernel's unfinished job as a new job, and refuses a farm that has records from before 289be607.
 **Date:** 2027-01-08. **Status:** in use.
 

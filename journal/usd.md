@@ -1,5 +1,7 @@
 # Reading USD
 
+**Topic:** Importing and baking. **Question:** How is a USD stage read, if it is larger than memory? **Answer:** By a Python translator on Pixar's library, one payload at a time. **Key number:** 2.4 GB in 201 MB
+
 **Decision.** A Python translator on Pixar's `usd-core` wheel composes the stage in a child process, and streams records to the baker. It loads
 payloads one at a time. **Date:** 2027-01-05. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # A verdict for each promise, at bdf2524a
 
+**Topic:** Measurements. **Question:** Which promises held when they were last checked? **Answer:** Each has a verdict, or "not judged". **Key number:** -
+
 154 held, 0 broken, 8 known, 5 not judged. *Held* means that the checks named passed, and most cover only a part of their promise: one about pictures may rest on a single closed form. *Known* means that a bug is open.
 An independent tester of the core judged [the promises](../tools/history/promises.md), with scripts that are not in this repository. Every verdict is from this commit. Small changes to the vote on the time, drains and backups came after it. [The earlier verdicts](earlier-verdicts.md) are of builds up to d44ac740.
 

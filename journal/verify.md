@@ -1,5 +1,7 @@
 # Checking an image whose scene fits on no one disk
 
+**Topic:** Clients and operations. **Question:** How is an image checked if its scene fits on no disk? **Answer:** The reference renders small crops, and reads the scene from the farm. **Key number:** 13 s for a 4K frame of 2 G triangles
+
 **Decision.** `ferry verify` renders many small crops with the reference loop, on 64 threads that each block on the farm for the regions and
 texture pages that they need.
 **Date:** 2027-01-05. **Status:** in use.

@@ -1,5 +1,7 @@
 # Volumes
 
+**Topic:** Importing and baking. **Question:** How is a grid cut among workers without changing a bit? **Answer:** A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. **Key number:** A cloud in 0.17 of Cycles' time
+
 **Decision.** A grid is a prototype whose primitives are bricks of 8 x 8 x 8 voxels. A collision is an ordinary hit, and a shadow ray carries a set of
 threads that volumes cut. 2027-01-08; in use.
 

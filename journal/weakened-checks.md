@@ -1,5 +1,7 @@
 # Checks that were weakened after a failing run
 
+**Topic:** Testing. **Question:** What did the tests that were weakened after a failure hide? **Answer:** Each was judged again, and put back or replaced where it was weaker. **Key number:** Three bugs, of which two are fixed
+
 **Finding:** Of 19 weakened checks up to d44ac740, one hid a bug that was still there. Of the later ones, two did. **Date:** 2027-01-09. **Status:** current.
 
 Each was judged by a reader who had not weakened it. Unless a row says otherwise, the former test was run on 668e1aaf.

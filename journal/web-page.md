@@ -1,5 +1,7 @@
 # The web page
 
+**Topic:** Clients and operations. **Question:** Where are a browser's previews developed? **Answer:** On the keepers, at the size at which they are shown. **Key number:** A watcher costs 0.5 to 1.4% of the workers' time
+
 **Decision.** A browser's previews are developed on the keepers, at the size at which they are shown.
 **Date:** 2027-01-04. **Status:** in use, with the changes below.
 

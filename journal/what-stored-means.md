@@ -1,5 +1,7 @@
 # What stored means
 
+**Topic:** The control plane and faults. **Question:** When is something in the store? **Answer:** When a look at this store, begun after the question, finds all that the records need. **Key number:** -
+
 **Decision:** each claim that the store has something rests on a look at this store, by key and size, that is no older than the request. A backup pins what its records need, and nothing else.
 **Date:** 2027-01-09. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # 400 workers on real machines, by turns with 50a9a74
 
+**Topic:** Measurements. **Question:** How fast is the main job on 400 workers, beside 50a9a74? **Answer:** Every run on real machines is listed. **Key number:** –
+
 **Date:** 2027-01-08.
 
 ## After the fixes to links and to the clamp

@@ -1,5 +1,7 @@
 # Wide scenes
 
+**Topic:** Finding hits. **Question:** How do two places that are very far apart both keep their detail? **Answer:** Meshes and lights are kept about anchors, and rays start between floats. **Key number:** No wrong pixel at 4,000,000,000, against 7% to 23% at 4,000,000 before
+
 **Decision.** If floats about one origin cannot hold a scene's detail, its far meshes and lights are kept about anchors, and its rays start between floats. No other scene changes by a bit.
 **Date:** 2027-01-06. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # Work that is under way
 
+**Topic:** The control plane and faults. **Question:** Why do many workers on few cores repeat their work? **Answer:** Equal workers were relieved, and a tile that moves loses its work. Only the first is mended. **Key number:** -
+
 **Decision:** A tile moves only once its keeper has finished its open units, a stopped job keeps its finished pixels, and speed is judged by the CPU time that lasts. **Date:** 2027-01-09. **Status:** in use.
 
 ## The problem

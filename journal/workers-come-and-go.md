@@ -1,5 +1,7 @@
 # Workers that are reclaimed, slow or dead
 
+**Topic:** The control plane and faults. **Question:** What if workers are reclaimed, slow or dead? **Answer:** They hand over last copies, are given work by their speed, and are forgotten. **Key number:** Four slow workers: 1.7 s a frame, against 1.9 without them
+
 **Decision:** SIGTERM hands over last copies, work follows measured speed, and the dead are forgotten. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem

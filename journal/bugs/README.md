@@ -4,446 +4,442 @@ Each file is one bug: how it showed, its cause, its fix, the test that shows it,
 Most say who found it. A reproduction such as `worker/swapped-texture` names a
 reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger. Neither is in this repository, but each bug's test is.
 
+<!-- ./run journal writes what follows. -->
+
 ## Open
 
-- [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
-- [A worker that is sent SIGTERM trusts a store that has failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
-- [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [A leader on a former copy of the store acknowledges a backup that is only there](backup-goes-to-a-former-copy.md)
-- [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
-- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
-- [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
-- [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
-- [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
+- [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
+- [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
+- [A worker that is sent SIGTERM trusts a store that has failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
+- [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
+- [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
+- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
+- [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
+- [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
 ## Fixed: lost data
 
-- [Drains trusted a store that had failed over to a replica a few seconds behind](drain-trusts-a-lagging-replica.md)
-- [A drain that spanned an election trusted a store that had failed over to a lagging replica](drain-across-an-election-trusts-a-replica.md)
-- [Dead workers voted for a wrong step of the leader's clock](dead-workers-vote-for-a-wrong-step.md)
-- [A dated copy lost to a forgotten change of the term that was backed up](dated-copy-loses-to-the-backups-term.md)
-- [A leader whose clock is set right keeps the serials of the wrong time](clock-set-right-in-mid-term.md)
-- [In a handover to a small disk, tiles took the room of regions](tiles-take-the-room-of-regions.md)
-- [`--supersede` cancelled the frame of another `--time`](supersede-cancels-another-time.md)
-- [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)
-- [Save in `ferry live` replaced what another program had just saved](live-save-overwrites-a-save.md)
-- [A change that comes before the workers are heard keeps a leader's wrong clock](early-change-keeps-a-wrong-clock.md)
-- [What a worker put in a former copy of the store counted as stored](worker-puts-in-a-former-copy.md)
-- [`token issue -o farm.json` replaced a local farm's record](token-issue-replaces-a-local-farms-record.md)
-- [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
-- [In `ferry live`, an emitter that left one group took away another group's gain](live-regroup-drops-another-groups-gain.md)
-- [In `ferry live`, an emitter that went back to its group did not bring back all of the group's setting](live-regroup-and-back-loses-keys.md)
-- [After etcd goes back in time, a clock that was ahead undoes an acknowledged push](skewed-clock-undoes-a-push-after-rollback.md): `promises/skewed_clock_undoes_a_push_after_rollback`
-- [Workers with notice left at once if the disks that stayed were full](notice-beside-a-full-disk.md)
-- [`ferry live` deleted another light than the chosen one](live-swaps-two-lights.md)
-- [`farm up` overwrote a user's files named `identity` and `copies`](farm-up-overwrites-a-users-files.md)
-- [A domain's last worker was called safe to stop if its disk was full](full-worker-is-drained-from-its-domain.md)
-- [A frame's lack of room undid drains that were no help to it](concession-undoes-every-drain.md)
-- [One frame's lack of room stopped every repair](concession-stops-all-repairs.md)
-- [`remove NAME --images` took the image of a file of that name](remove-takes-a-files-image.md)
-- [A restored farm that moved left its claim behind](moved-farm-leaves-its-claim.md)
-- [An upgrade deletes a backup that d44ac740 made under a removed name](going-back-loses-a-reused-backup-name.md)
-- [A local farm that goes back to 289be607 and forward again forgets `--copies 3`](going-back-forgets-copies.md): `operator/going_back_forgets_copies`
-- [Drains trusted a store that came back from an outage with older contents](drain-trusts-a-store-that-came-back-older.md)
-- [A drain ended with both copies in one failure domain](drain-leaves-copies-in-one-domain.md)
-- [A frame that waited only for the store counted as unfinished](delivered-frame-counts-as-unfinished.md)
-- [The guard against a copied farm missed some copies, and refused a farm that was none](copy-guard-misses-the-store.md)
-- [The collector deleted a needed blob that one listing saw incomplete](blob-seen-short-is-deleted.md)
-- [A restore on a mirror deleted the mirror's older backups](restore-deletes-a-mirrors-backups.md)
-- [Restoring an earlier backup spoils a later one](restore-spoils-a-later-backup.md)
-- [Undo stuck once the source renamed a changed light](live-undo-sticks-after-a-source-save.md): `break-shots/live_undo_sticks_after_a_source_save`
-- [One small disk in a rack stopped all repairs](small-disk-stops-repairs.md): `coordinator/small_disk_in_a_rack_stops_repairs`
-- [A queue of frames stopped the handover of last copies](queue-blocks-handover.md): `coordinator/queue_blocks_handover`
-- [A worker that got SIGTERM while it started handed nothing over](notice-at-start.md): `worker/notice_at_start_kills_the_worker`
-- [`ferry live` wrote out every light, and lost keys, comments and the animation](live-writes-all-lights.md): `test-clients/live_save_drops_keys_of_other_lights`, `test-clients/live_save_freezes_the_stages_lights`
-- [Going back to a snapshot lost what had been typed since](live-snapshot-drops-typing.md)
-- [Blockers, and doors, merged as one value](live-merges-blockers-whole.md)
-- [Add, Delete, Duplicate and a camera move lost keys](live-edits-lose-keys.md): `test-clients/live_edits_lose_keys`
-- [A `#` in a folder's name took the frame's number](hash-in-folder-takes-frame.md): `test-clients/hash_in_a_folder_takes_the_frame`
-- [Workers that no coordinator could reach deposed every leader](unreachable-newcomers-depose-leaders.md): `coordinator/unreachable_newcomers_depose_leaders`
-- [With `--copies 3`, jobs and counts were acknowledged on two disks](third-copy-follows-the-acknowledgement.md)
-- [systemd killed a worker 90 s into a longer notice](systemd-cuts-notice-short.md): `specs/systemd-cuts-notice-short`
-- [A standby with a former `--store` moves the farm back when it is elected](standby-moves-the-store-back.md)
-- [A job failed for want of its sky while the store could not be listed](sky-lost-in-an-outage.md)
-- [A folder that was unmounted and mounted again within one call deceived the farm](share-flaps-within-a-call.md)
-- [Workers with notice did not wait for a last one that was restarted by SIGTERM](restart-by-sigterm-loses-regions.md): `known/restart_by_sigterm_loses_regions`
-- [An election or a restarting worker held up every handover and repair of images](reports-hold-up-handovers.md)
-- [A replaced farm deletes the new farm's backups](replaced-farm-removes-backups.md): `test-operator/replaced_farm_removes_the_backup`
-- [A farm that has been replaced acknowledges pushes and images, which the new one collects](replaced-farm-acknowledges-work.md): `known/replaced_farm_acknowledges_work`
-- [After a restore, a worker of the old farm undoes what the new one has acknowledged](old-worker-undoes-push-after-restore.md): `operator/old_worker_undoes_push_after_restore`
-- [A worker with notice left early if it was cut off, hung or without a leader](notice-is-given-up-early.md)
-- [Workers with notice handed over 192 images at most](notice-abandons-kept-images.md): `coordinator/notice_abandons_kept_images`
-- [A backup whose pin was lost stayed listed, and the farm deleted its data](lost-pin-lets-a-backup-be-collected.md): `test-operator/lost_pin_lets_a_backup_be_collected`
-- [Images that waited to be traced again kept others from being repaired](lost-images-take-the-repair-places.md)
-- [A lone heir was not given the recorded states of a running frame](lone-heir-gets-no-recorded-tiles.md): `coordinator/lone_heir_gets_no_recorded_tiles`
-- [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md): `durability/late_deletion_takes_a_backup`
-- [With a store, a transient job's large shot was lost with its workers](large-transient-shot-is-not-stored.md)
-- [A worker that joined in mid-frame spread tiles over pairs that were not neighbours](joining-worker-spreads-copies.md): `coordinator/joining_worker_spreads_copies`
-- [Drains and repairs relied on a store that the farm knew to be gone](drain-trusts-a-store-that-is-gone.md): `test-operator/drain_after_the_store_is_lost`, `test-operator/drain_trusts_a_store_that_is_gone`
-- [An old farm that was cut off from the store deletes the restored farm's scene](cut-off-farm-deletes-after-restore.md): `durability/cut_off_farm_deletes_after_restore`
-- [What a copy of a local farm removes is lost to the original](copied-farm-empties-the-store.md): `test-operator/copied_farm_empties_the_store`
-- [A backup exited 0 while the store lacked part of an image or of a scene](backup-lacks-what-its-records-need.md): `operator/backup_lacks_finished_image`, `operator/backup_misses_lost_object`
-- [On a wrong or empty etcd, removing one scene destroyed the real farm's others](wrong-etcd-deletes-shared-blobs.md): `operator/wrong_etcd_deletes_shared_blobs`
-- [`--supersede` cancelled the frame of another file of the same name](supersede-cancels-another-source.md): `client/supersede_cancels_another_shot`
-- [Nodes deleted a user's files in `--data-dir`](nodes-delete-a-users-files.md): `operator/nodes_delete_a_users_files`
-- [A running farm whose folder was renamed lost pushes, and could not be stopped](moved-farm-loses-pushes.md): `operator/renamed_folder_loses_pushes`, `operator/renamed_farm_is_not_stopped`
-- [`remove NAME --images` deleted the image of someone who had submitted a file](removal-takes-a-files-image.md): `promises/removal_takes_a_submitted_files_image`
+- [Images expired because workers were late to start](absent-workers-expire-images.md)
+- [A backup exited 0 while the store lacked part of an image or of a scene](backup-lacks-what-its-records-need.md)
 - [A backup succeeded with none of its scenes in the store](backup-of-what-the-store-lacks.md)
-- [A job was acknowledged with its shot in one failure domain, if the other was lost during the submit](domain-lost-during-a-submit.md)
+- [`bake -o` deleted a user's scene.json and blobs/](bake-deletes-folder.md)
 - [For 10 s after a store's folder was unmounted, objects went to the bare mount point](bare-mount-point-takes-objects.md)
-- [A worker that had yet to hear a leader ignored its notice](notice-before-a-leader.md)
-- [Workers with notice left at once if the last one was restarting](notice-during-a-restart.md)
-- [Images expired because workers were late to start](absent-workers-expire-images.md): `coordinator/absent-workers-expire-images`
-- [`bake -o` deleted a user's scene.json and blobs/](bake-deletes-folder.md): `client/bake-deletes-folder`
-- [New work was acknowledged with both copies in one failure domain](copies-in-one-domain.md): `coordinator/one-domain-acknowledged`, `promises/copies-in-one-domain`
+- [The collector deleted a needed blob that one listing saw incomplete](blob-seen-short-is-deleted.md)
+- [A leader whose clock is set right keeps the serials of the wrong time](clock-set-right-in-mid-term.md)
+- [One frame's lack of room stopped every repair](concession-stops-all-repairs.md)
+- [A frame's lack of room undid drains that were no help to it](concession-undoes-every-drain.md)
+- [What a copy of a local farm removes is lost to the original](copied-farm-empties-the-store.md)
+- [New work was acknowledged with both copies in one failure domain](copies-in-one-domain.md)
+- [The guard against a copied farm missed some copies, and refused a farm that was none](copy-guard-misses-the-store.md)
 - [The copies of a worker that kept crashing were never made again](crash-loop-stops-repair.md)
-- [A finished Cryptomatte lost its names, or could not be fetched](cryptomatte-loses-its-names.md): `operator/old-cryptomatte-cannot-be-fetched`, `client/removal-drops-matte-names`, `promises/manifest-lost-after-removal`
-- [A disk that gave only errors went on counting as a copy](dead-disk-counts-as-copy.md): `promises/dead-disk-counts-as-copy`
+- [A finished Cryptomatte lost its names, or could not be fetched](cryptomatte-loses-its-names.md)
+- [An old farm that was cut off from the store deletes the restored farm's scene](cut-off-farm-deletes-after-restore.md)
+- [A dated copy lost to a forgotten change of the term that was backed up](dated-copy-loses-to-the-backups-term.md)
+- [A disk that gave only errors went on counting as a copy](dead-disk-counts-as-copy.md)
+- [Dead workers voted for a wrong step of the leader's clock](dead-workers-vote-for-a-wrong-step.md)
+- [A frame that waited only for the store counted as unfinished](delivered-frame-counts-as-unfinished.md)
+- [A job was acknowledged with its shot in one failure domain, if the other was lost during the submit](domain-lost-during-a-submit.md)
+- [A drain that spanned an election trusted a store that had failed over to a lagging replica](drain-across-an-election-trusts-a-replica.md)
 - [The workers' copies of etcd's records were never moved or repaired](drain-drops-record-copies.md)
+- [A drain ended with both copies in one failure domain](drain-leaves-copies-in-one-domain.md)
 - [A drain did not copy the regions that were kept for going back to an earlier version](drain-spoils-going-back.md)
+- [Drains trusted a store that had failed over to a replica a few seconds behind](drain-trusts-a-lagging-replica.md)
+- [Drains trusted a store that came back from an outage with older contents](drain-trusts-a-store-that-came-back-older.md)
+- [Drains and repairs relied on a store that the farm knew to be gone](drain-trusts-a-store-that-is-gone.md)
+- [A change that comes before the workers are heard keeps a leader's wrong clock](early-change-keeps-a-wrong-clock.md)
 - [One etcd member on a disk of an earlier cluster overwrote the other two](etcd-disk-of-an-earlier-cluster.md)
 - [One old etcd disk and one empty one lost a job in silence](etcd-old-and-empty-disks.md)
 - [The seal took a disk that had gone back in time for a good one](etcd-seal-misses-rollbacks.md)
 - [A member whose store was damaged while it ran gave wrong records](etcd-store-damaged-while-running.md)
-- [`farm up --dir` cut a user's logs](farm-up-cuts-user-logs.md): `client/farm-up-cuts-user-logs`
+- [`farm up --dir` cut a user's logs](farm-up-cuts-user-logs.md)
+- [`farm up` overwrote a user's files named `identity` and `copies`](farm-up-overwrites-a-users-files.md)
+- [A domain's last worker was called safe to stop if its disk was full](full-worker-is-drained-from-its-domain.md)
 - [A file that had failed its check came back after a power loss, and counted as a copy](garbled-file-comes-back.md)
+- [A local farm that goes back to 289be607 and forward again forgets `--copies 3`](going-back-forgets-copies.md)
+- [An upgrade deletes a backup that d44ac740 made under a removed name](going-back-loses-a-reused-backup-name.md)
+- [A `#` in a folder's name took the frame's number](hash-in-folder-takes-frame.md)
+- [A worker that joined in mid-frame spread tiles over pairs that were not neighbours](joining-worker-spreads-copies.md)
+- [With a store, a transient job's large shot was lost with its workers](large-transient-shot-is-not-stored.md)
 - [Losses a few seconds apart destroy a scene](last-copies-wait-for-repair.md)
-- [The last resort made three etcd clusters](last-resort-splits-etcd.md): `operator/last-resort-splits-etcd`
+- [The last resort made three etcd clusters](last-resort-splits-etcd.md)
+- [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md)
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
-- [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md): `client/live-drops-page-changes`
-- [`ferry live` overwrote the last session's unsaved changes](live-overwrites-unsaved.md): `client/live-overwrites-unsaved`, `promises/live-overwrites-unsaved`
-- [Saving after going back to a snapshot deleted newer comments](live-restore-drops-comments.md): `client/live-restore-drops-comments`
+- [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md)
+- [Add, Delete, Duplicate and a camera move lost keys](live-edits-lose-keys.md)
+- [Blockers, and doors, merged as one value](live-merges-blockers-whole.md)
+- [`ferry live` overwrote the last session's unsaved changes](live-overwrites-unsaved.md)
+- [In `ferry live`, an emitter that went back to its group did not bring back all of the group's setting](live-regroup-and-back-loses-keys.md)
+- [In `ferry live`, an emitter that left one group took away another group's gain](live-regroup-drops-another-groups-gain.md)
+- [Saving after going back to a snapshot deleted newer comments](live-restore-drops-comments.md)
+- [Save in `ferry live` replaced what another program had just saved](live-save-overwrites-a-save.md)
+- [Going back to a snapshot lost what had been typed since](live-snapshot-drops-typing.md)
+- [`ferry live` deleted another light than the chosen one](live-swaps-two-lights.md)
 - [After an undo past a Save, `ferry live` dropped values of the page or of the editor](live-undo-and-editor.md)
+- [Undo stuck once the source renamed a changed light](live-undo-sticks-after-a-source-save.md)
+- [`ferry live` wrote out every light, and lost keys, comments and the animation](live-writes-all-lights.md)
+- [A lone heir was not given the recorded states of a running frame](lone-heir-gets-no-recorded-tiles.md)
+- [Images that waited to be traced again kept others from being repaired](lost-images-take-the-repair-places.md)
+- [A backup whose pin was lost stayed listed, and the farm deleted its data](lost-pin-lets-a-backup-be-collected.md)
+- [A restored farm that moved left its claim behind](moved-farm-leaves-its-claim.md)
+- [A running farm whose folder was renamed lost pushes, and could not be stopped](moved-farm-loses-pushes.md)
+- [Nodes deleted a user's files in `--data-dir`](nodes-delete-a-users-files.md)
+- [Workers with notice handed over 192 images at most](notice-abandons-kept-images.md)
+- [A worker that got SIGTERM while it started handed nothing over](notice-at-start.md)
+- [A worker that had yet to hear a leader ignored its notice](notice-before-a-leader.md)
+- [Workers with notice left at once if the disks that stayed were full](notice-beside-a-full-disk.md)
+- [Workers with notice left at once if the last one was restarting](notice-during-a-restart.md)
+- [A worker with notice left early if it was cut off, hung or without a leader](notice-is-given-up-early.md)
+- [After a restore, a worker of the old farm undoes what the new one has acknowledged](old-worker-undoes-push-after-restore.md)
 - [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
+- [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
 - [The pages knew lights and jobs by their place in a list](pages-match-by-position.md)
+- [A queue of frames stopped the handover of last copies](queue-blocks-handover.md)
 - [On nearly full disks the sky of an accepted job was not repaired](queued-sky-is-not-repaired.md)
-- [An acknowledged refinement lost its shot](refine-loses-its-shot.md): `coordinator/refine-loses-its-shot`
+- [An acknowledged refinement lost its shot](refine-loses-its-shot.md)
+- [`remove NAME --images` deleted the image of someone who had submitted a file](removal-takes-a-files-image.md)
 - [The removal of one name deleted the images of another](removal-takes-another-names-images.md)
+- [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)
+- [`remove NAME --images` took the image of a file of that name](remove-takes-a-files-image.md)
+- [A farm that has been replaced acknowledges pushes and images, which the new one collects](replaced-farm-acknowledges-work.md)
+- [A replaced farm deletes the new farm's backups](replaced-farm-removes-backups.md)
+- [An election or a restarting worker held up every handover and repair of images](reports-hold-up-handovers.md)
+- [Workers with notice did not wait for a last one that was restarted by SIGTERM](restart-by-sigterm-loses-regions.md)
+- [A restore on a mirror deleted the mirror's older backups](restore-deletes-a-mirrors-backups.md)
+- [Restoring an earlier backup spoils a later one](restore-spoils-a-later-backup.md)
 - [A shot that is submitted again fails for the images that it has just brought back](resubmitted-shot-fails.md)
-- [A repeated push or removal undid a later push](retry-undoes-later-push.md): `coordinator/repeated-removal-undoes-push`, `client/retry-undoes-later-push`
+- [A repeated push or removal undid a later push](retry-undoes-later-push.md)
+- [A folder that was unmounted and mounted again within one call deceived the farm](share-flaps-within-a-call.md)
 - [A shot is lost if both of its disks are, and its job waits for ever](shot-lost-with-two-disks.md)
+- [After etcd goes back in time, a clock that was ahead undoes an acknowledged push](skewed-clock-undoes-a-push-after-rollback.md)
+- [A job failed for want of its sky while the store could not be listed](sky-lost-in-an-outage.md)
 - [The sky of an accepted job waited for a disk that was too full, though another could take it](sky-waits-for-the-fullest-disk.md)
 - [The Slurm script deleted the farm.json of a local farm](slurm-deletes-local-farm-file.md)
 - [A blip of the shared folder made the Slurm script delete a running farm](slurm-sweeper-wipes-farm.md)
-- [`--stats` replaced a pipe, a device or the image](stats-replaces-special-file.md): `client/stats-replaces-special-file`
-- [`--supersede` cancelled a job on another name](supersede-cancels-another-name.md): `promises/supersede-cancels-another-name`, `security/others-scene`
+- [One small disk in a rack stopped all repairs](small-disk-stops-repairs.md)
+- [A standby with a former `--store` moves the farm back when it is elected](standby-moves-the-store-back.md)
+- [`--stats` replaced a pipe, a device or the image](stats-replaces-special-file.md)
+- [`--supersede` cancelled a job on another name](supersede-cancels-another-name.md)
+- [`--supersede` cancelled the frame of another file of the same name](supersede-cancels-another-source.md)
+- [`--supersede` cancelled the frame of another `--time`](supersede-cancels-another-time.md)
 - [`--supersede` on a still cancelled the last frame of a sequence](supersede-cancels-sequence-frame.md)
+- [systemd killed a worker 90 s into a longer notice](systemd-cuts-notice-short.md)
+- [With `--copies 3`, jobs and counts were acknowledged on two disks](third-copy-follows-the-acknowledgement.md)
+- [In a handover to a small disk, tiles took the room of regions](tiles-take-the-room-of-regions.md)
+- [`token issue -o farm.json` replaced a local farm's record](token-issue-replaces-a-local-farms-record.md)
+- [Workers that no coordinator could reach deposed every leader](unreachable-newcomers-depose-leaders.md)
+- [What a worker put in a former copy of the store counted as stored](worker-puts-in-a-former-copy.md)
+- [On a wrong or empty etcd, removing one scene destroyed the real farm's others](wrong-etcd-deletes-shared-blobs.md)
 - [A wrong `--vouch`, or an old disk in a studio's own etcd, forgot jobs](wrong-vouch-forgets-jobs.md)
 
 ## Fixed: wrong answers
 
-- [A stage that asks for vectors stopped the shot's own blur](vectors-of-a-stage-stop-the-shots-blur.md)
-- [A sharp scene that d44ac740 baked could no longer be blurred](stored-sharp-scene-refuses-a-shutter.md)
-- [Plain smoke ignored `displayOpacity`, and a field named `displayColor`](smoke-ignores-display-opacity.md)
-- [A glTF skin or morph blurred through five poses, however it moved](gltf-skin-blurs-through-five-poses.md)
-- [The doctor passed a standby that reached a former copy of the store](doctor-passes-a-standby-on-a-former-copy.md)
-- [Float images of a Blender that works in ACEScg had each other's spaces](blender-images-swap-their-spaces.md)
-- [A tumbling mesh light in a group lit its own surface](tumbling-light-lights-itself.md)
-- [A still with no time did not blur its shot's keys](still-does-not-blur-its-keys.md)
-- [A sequence took up a new layer that hid one on the search path](sequence-takes-up-a-new-layer.md)
-- [A point instancer that is a proxy dropped the parts that are for rendering](proxy-instancer-drops-its-render-parts.md)
-- [A pbrt scene's includes could be of two versions](pbrt-includes-mix-versions.md)
-- [pbrt's `encoding` of a gamma was applied to an image of floats](pbrt-gamma-bends-floats.md)
-- [An OpenCue job did not pin an image that followed a comment](opencue-misses-a-commented-image.md)
-- [With the layer of motion, a thing of no size shows as a speck](motion-layer-shows-what-has-no-size.md)
-- [The layer `motion` changes the beauty's last bits, if the source has no shutter](motion-layer-changes-last-bits.md): `break-pictures/motion_layer_changes_the_beauty`
-- [The final of `ferry live` was of the scene that a name had meant before](live-final-is-of-an-older-scene.md)
-- [glTF's glass absorbed as if its node had no scale](gltf-glass-ignores-its-scale.md)
-- [glTF's attenuation tinted the opaque and the metal parts of a material](gltf-attenuation-tints-opaque-parts.md)
-- [A ribbon of glass that glows is not white in a furnace](glowing-glass-ribbons-are-not-thin.md)
-- [Some glows still turn the default lights on or off wrongly](default-lights-misjudge-some-glows.md)
-- [Blender's lights changed their units once their keys played](blender-keyed-lights-change-units.md)
-- [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
-- [A PNG or JPEG sky from Blender 5.2 was too bright and pale](blender-5-sky-is-too-bright.md)
-- [A lamp that was never drawn left an animation black](undrawn-lamp-turns-default-lights-off.md)
-- [The page went on saying that the store was away after it was back](page-keeps-an-old-holdup.md)
-- [`restore --patience` exited 0 on a mirror that lacked the data](impatient-restore-skips-its-comparison.md)
-- [A frame that hid a payload cut to another camera](hidden-payload-changes-the-camera.md)
-- [The doctor passed a standby with other tokens, another store or fewer copies](doctor-passes-a-standby-that-differs.md)
 - [Glass takes its namesake's name while that is hidden](absorbing-twins-swap-names.md)
-- [A mesh light that is scaled to zero shines through a tight case](vanishing-mesh-light-leaks.md)
-- [A subset with no family lost its material in silence](subset-without-a-family-is-ignored.md)
-- [The page's Regions paints a scene that is safe in the store as "Lost"](regions-paints-a-stored-scene-lost.md)
-- [The queue's rows slide under a resting pointer, so a click changes another job](queue-rows-slide-under-the-pointer.md)
-- [Damage in the store that only a client has seen is not mended](push-does-not-mend-what-verify-found.md)
-- [Two builds whose rays or messages differed could share a farm](probe-blind-to-records.md)
-- [After `--supersede` with another scene, the page's Cryptomatte keeps the old scene's names](page-keeps-an-old-scenes-names.md)
-- [The page hides why an image cannot come](page-hides-why-an-image-cannot-come.md)
-- [A camera in a payload or an instance was passed over](hidden-camera-is-passed-over.md)
-- [Flat curves of solid glass are not white in a furnace](flat-glass-curves-are-dark.md)
-- [A set that only glows got the default lights while the glow was off](faded-glow-turns-default-lights-on.md)
-- [A dark USD light lost its image, its cone and its type](dark-light-loses-its-shaping.md)
-- [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
-- [Velocities with no samples took the blur from a cache](unsampled-speeds-take-blur.md): `blur/unsampled_velocities_take_the_blur_away`
-- [Speeds with no samples froze an instancer](unsampled-speeds-freeze-instancer.md): `blur/unsampled_velocities_freeze_an_instancer`
-- [A primvar that did not fit hid sound velocities](unfit-primvar-hides-velocities.md): `blur/unfit_primvar_hides_velocities`
-- [What was not drawn raised the fog's top](undrawn-things-raise-the-fog.md): `break-pictures/undrawn_things_raise_the_fog`
-- [An override on the shader of a .mtlx file's surface was lost](surface-shaders-override-is-lost.md): `break-pictures/mtlx_shader_override_is_lost`
-- [The lamp of a resized Blender asset was four times as bright once flattened](resized-blender-export-is-too-bright.md): `break-pictures/scaled_flat_blender_lamp_is_too_bright`
-- [Fog over an animated, quantized glTF mesh gave a black frame](quantized-gltf-blackens-fog.md): `break-pictures/quantized_gltf_blackens_fog`
-- [A .mtlx file's image made a scene's id depend on its package's name](packaged-image-changes-the-id.md): `break-pictures/packaged_image_changes_the_id`
-- [A rectangle that widens within the shutter also widens its cone](widening-light-widens-its-cone.md): `render/widening_light_widens_its_cone`
-- [A wide nest's scene depended on `--memory`](wide-nest-depends-on-memory.md)
-- [`verify` exits 1 for the old number of a job that an upgrade started again](verify-of-restarted-job-exits-1.md): `operator/verify_of_restarted_job_exits_1`
-- [Other renderers' controls that are on none of Ferry's lists are dropped in silence](unlisted-controls-pass-in-silence.md): `render/unknown_controls_pass_in_silence`, `known/foreign_exposure_ignored`
-- [A textured instance depended on its package](textured-instance-depends-on-its-package.md)
-- [An asset's folder that was swapped by renames gave a scene of neither version](swapped-folder-mixes-versions.md)
-- [Subsurface with an opacity under one loses light](subsurface-with-opacity-loses-light.md): `public/subsurface_with_opacity_loses_light`
-- [Curves with subsurface are black](subsurface-curves-are-black.md): `public/subsurface_curves_are_black`
-- [Smoke with its velocity in three grids is sharp](split-velocity-fields-ignored.md): `public/split_velocity_fields_ignored`
-- [A mesh light that shrank fiftyfold shone out of its case](shrinking-mesh-light-leaves-its-surface.md)
-- [`"shutter": 0` misses the frame's time if the camera's shutter leaves that out](sharp-frame-misses-its-time.md): `render/sharp_frame_misses_its_time`
-- [A sharp frame's motion vectors leave out a keyed camera](sharp-frame-lacks-camera-vectors.md): `user/sharp_frame_lacks_camera_vectors`
-- [A sharp frame of a stage with no shutter has no motion vectors](sharp-frame-has-no-vectors.md): `user/sharp_frame_has_no_vectors`
-- [`--threads` decided whether an instancer was seen](shared-prototype-takes-first-visibility.md)
-- [A sequence mixes two versions of a stage that is saved meanwhile](sequence-mixes-versions-of-its-source.md): `client/sequence_mixes_versions_of_its_source`
-- [`restore` exited 0 on a mirror that lacked the backup's scene and image](restore-of-an-unfinished-mirror-exits-0.md)
-- [`restore` of a removed backup exited 0 on the farm that came from it](restore-of-a-removed-backup-exits-0.md)
-- [Points that only value clips give are not blurred](points-only-in-clips-are-sharp.md): `public/points_only_in_clips_are_sharp`
-- [A link by pattern was dropped in nests and point instancers](pattern-link-is-lost-in-nests.md)
-- [A normalized light that changes size within the shutter gains or loses power](normalized-light-gains-power.md): `render/normalized_light_gains_power`
-- [Glowing curves that sway are pinched, or vanish](moving-glowing-curves-are-thin.md): `render/moving_glowing_curves_are_thin`
-- [Hair on a mesh loses its direction when it is mixed with another surface](mixed-hair-cards-lose-their-direction.md): `render/mixed_hair_cards_lose_their_direction`
-- [A volume's material in a .mtlx file is lost](materialx-volume-material-lost.md): `public/materialx_volume_material_lost`
-- [What Ferry does not read of a .mtlx file passes in silence](materialx-unread-parts-pass.md)
-- [An override of a node in a .mtlx file is lost](materialx-node-override-lost.md): `public/materialx_node_override_lost`
-- [`geomcolor` ignores its `index`](materialx-later-geomcolor-is-the-first.md)
-- [`inherit` in a .mtlx file is ignored](materialx-inherit-ignored.md): `public/materialx_inherit_ignored`
-- [A graph's input with `defaultgeomprop` in a .mtlx file is zero](materialx-graph-default-uv-is-zero.md): `public/materialx_graph_default_uv_is_zero`
-- [An empty `fromspace` skips the transform](materialx-empty-space-skips-transform.md): `specs/mtlx-empty-fromspace`
-- [`channels` within a node's definition in a .mtlx file is ignored](materialx-channels-in-definition-ignored.md): `public/materialx_channels_in_definition_ignored`
-- [The bar in a light path expression binds more loosely than in OSL](lpe-bar-binds-loosely.md): `specs/lpe-bar-binds-loosely`
-- [`ferry live` lost control of a mesh light whose object was given a group](live-loses-a-regrouped-mesh-light.md)
-- [A light that grows from nothing stays dark](light-that-grows-from-nothing.md): `render/light_that_grows_from_nothing`
-- [A level set with a wide outer band is too thin](level-set-with-wide-outer-band.md): `specs/level-set-with-wide-outer-band`
-- [The layers of light groups come and go within a sequence](layers-come-and-go.md): `user/layers_come_and_go`
-- [A light with keys stands still within the shutter](keyed-light-is-not-blurred.md): `user/keyed_light_is_not_blurred`
-- [Karma's layers of reflection lack mirrors](karma-glossy-layer-lacks-mirrors.md): `public/karma_glossy_layer_lacks_mirrors`
-- [A job is taken back without its scene, and a push does not revive it](jobs-come-back-without-their-scene.md)
-- [Instanced lamps all took the first one's light link](instanced-lamps-share-a-link.md)
-- [Some things that change a picture got a warning or no word](importers-only-warn-of-other-pictures.md)
-- [With a closed shutter, instances are not matched by their `ids`](ids-unmatched-with-closed-shutter.md): `public/ids_unmatched_with_closed_shutter`
-- [A spline's stepped key within the shutter leaves a streak](held-spline-leaves-a-streak.md): `public/held_spline_leaves_a_streak`
-- [A light that a shot holds still keeps its streak](held-light-keeps-its-streak.md): `user/held_light_keeps_its_streak`
-- [A camera that a shot holds still keeps the blur of the stage's move](held-camera-keeps-its-blur.md): `user/held_camera_keeps_its_blur`
-- [What grew within the shutter kept the form that it began with](growing-surfaces-keep-their-first-form.md)
-- [A spot that grows within the shutter keeps its first power](growing-spot-keeps-its-first-power.md): `render/growing_spot_keeps_its_first_power`
-- [A group changed the colour of a mesh light over 10,000 K](group-changes-temperature.md)
-- [glTF animation by pointer stands still](gltf-pointer-animation-stands-still.md): `public/gltf_pointer_animation_stands_still`
-- [Some forms of velocities gave no blur](forms-of-velocities-ignored.md)
-- [Fog with no `height` flickers with the scene's bounds](fog-flickers-with-the-bounds.md): `user/fog_flickers_with_the_bounds`
-- [Blender's export was not corrected once another tool had flattened it](flattened-blender-export-not-known.md)
-- [The transform of a volume's field prim is ignored](field-transform-ignored.md): `specs/field-transform-ignored`
-- [The doctor tries the store only from the leader](doctor-passes-unreachable-store.md): `operator/doctor_passes_unreachable_store`
-- [The doctor passes a coordinator that cannot start](doctor-passes-nodes-that-cannot-start.md): `operator/doctor_passes_nodes_that_cannot_start`
-- [The doctor passes a standby that no worker reaches](doctor-passes-a-standby-that-no-worker-reaches.md): `operator/doctor_passes_a_standby_that_no_worker_reaches`
-- [A glTF twin's edit went to another lamp](gltf-twins-swap-edits.md): `break-shots/gltf_twins_swap_edits`
-- [A nest that was both wide and large was misplaced](wide-nest-is-misplaced.md): `known/wide_nest_is_misplaced`
-- [A mesh light in a group went dark as it turned about two axes](tumbling-mesh-light-goes-dark.md): `render/tumbling_mesh_light_goes_dark`
-- [A moving instance's blocker ran ahead of its lamp](moving-instance-misplaces-blocker.md): `render/moving_instance_misplaces_its_blocker`
-- [A prototype in a library lost its light's links](library-prototype-loses-links.md): `render/prototype_library_loses_links`
-- [A prototype in a library lost its light's blockers](library-prototype-loses-blockers.md): `render/prototype_library_loses_blockers`
-- [Skin turned dark once its asset was instanced](instanced-skin-is-darker.md): `render/instanced_skin_is_darker`
-- [Lights that were switched off in a payload turned the default lights on](hidden-payload-gets-default-lights.md): `known/hidden_payload_gets_default_lights`
-- [A mesh light in a group ignored what was said of its object](grouped-mesh-light-ignores-its-object.md): `render/hidden_mesh_light_still_shines`
-- [A light group changed how much a mesh light gave](group-changes-mesh-light.md): `render/mesh_light_changes_with_its_group`
-- [A groom that travelled as a whole had strands of the wrong thickness](carried-groom-is-flattened.md): `known/moving_groom_changes_thickness`
-- [`motion:blurScale` was lost within a moving instance](blur-scale-lost-in-an-instance.md): `render/blur_scale_is_lost_in_an_instance`
-- [`--time` took a shot's first keys, and one `shutter` for all frames](time-ignores-keys.md): `test-clients/held_time_uses_first_shutter`
-- [A sequence lost its `shutter` with its file, and long lists took quadratic time](shot-file-is-outlined-again.md): `client/moved_shot_loses_its_shutter`, `stress/long_shot_lists_take_quadratic_time`
-- [A shot's `resolution` left the scene's crop in its old pixels](resolution-misplaces-crop.md): `test-clients/resolution_misplaces_scenes_crop`
-- [Python and the API dropped the scene's lights, and ignored a long shutter](python-has-its-own-merge.md): `client/python_drops_scenes_lights`, `client/python_ignores_long_shutter`
-- [Deleting one of a print's twin lights froze the rest](printed-twins-freeze.md): `client/printed_twin_lights_freeze`
-- [An unedited print froze the stage's `objects` and `materials`](print-freezes-objects.md): `client/printed_shot_freezes_objects`
-- [A print that was made with `--camera` or `--variant` rendered the default ones](print-forgets-its-camera.md): `test-clients/printed_shot_forgets_its_camera`
-- [An OpenCue sequence mixed two versions of its shot](opencue-mixes-shots.md): `test-clients/opencue_sequence_mixes_shot_edits`
-- [`ferry live` ignored an edited `shutter` and a saved source](live-reads-its-source-once.md): `client/live_ignores_edited_shutter`, `test-clients/live_final_has_the_old_source`
-- [`ferry live` gave a deleted light's changes to a new one in its place](live-knows-lights-by-place.md)
-- [A failed Send final went unseen, and a double click sent two](live-final-unseen-or-doubled.md)
-- [An emitter's controls were dead under a later pattern, and Off lost its gain](live-emitter-controls.md)
-- [`ferry live` changed or deleted the wrong light of a printed shot](live-edits-wrong-printed-light.md): `client/live_edits_wrong_printed_light`
-- [`--frames` of a baked or pushed animation repeated one frame](baked-animation-stands-still.md): `client/frames_of_pushed_animation_stand_still`
-- [`--allow motion` for a shot's shutter left no `ferry:allowed`](allowed-shutter-leaves-no-trace.md): `test-clients/allowed_shutter_leaves_no_trace`
-- [A store that was not mounted was said to have no backups](unmounted-store-has-no-backups.md): `operator/unmounted_store_has_no_backups`, `specs/s3-listing-404-is-no-trouble`
-- [A leader that comes back from a snapshot of its machine gives job numbers twice](snapshot-repeats-job-numbers.md)
-- [A backup that had exited 75 was made later, and pinned the store](refused-backup-is-made-later.md)
-- [The push that should mend the store left most lost blobs lost](push-leaves-lost-objects.md): `operator/push_leaves_lost_objects`
-- [After a move, a job was done with tiles that only the former store had](packs-in-the-former-store.md): `operator/moved_store_lacks_done_image`
-- [One pack was taken for a whole image](one-pack-taken-for-an-image.md): `operator/moved_store_keeps_part_of_image`
-- [After going back, 289be607 may give an expired job's number again](numbers-after-going-back.md)
-- [A moment of wrong bytes was taken for a loss, and lasting damage was forgotten](moment-of-wrong-bytes.md): `specs/nfs-cached-absence-loses-image`, `test-core/brief_wrong_bytes_hide_a_stored_image`
-- [After a move, the former store's word stood](former-stores-word.md)
-- [`link/../x` was taken for another file](dots-after-a-link.md): `client/dots_after_a_link_read_another_file`
-- [`ferry bake a.usda b.usda` gave the second file the first's bindings](two-stages-swap-materials.md): `render/bake_of_two_stages_swaps_materials`
-- [Commands around the store said or did the wrong thing](store-commands-that-misled.md)
-- [A USD stage baked to another scene for each number of cores](stage-depends-on-cores.md): `client/stage_depends_on_cores`
-- [One artist's `shutter` changed what a pushed name meant](shutter-moves-name.md): `client/shots_shutter_moves_pushed_name`
-- [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md): `public/moving_smoke_depends_on_its_folder`
-- [A push mixed two versions of a USD payload](push-mixes-versions.md): `client/push_mixes_versions_of_a_payload`
-- [A name's new scene was rendered with its removed scene's camera and lights](new-scene-gets-removed-shot.md): `promises/new_scene_gets_the_removed_scenes_shot`
-- [A push was acknowledged and not made, if another had used its `change_key`](change-keys-are-shared.md): `coordinator/change_keys_are_shared`
-- [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
-- [The glint of a glow that was hidden from diffuse rays went to the diffuse layers](hidden-glow-glints-as-diffuse.md)
-- [A film of 256 sums lost light on a farm](largest-film-loses-light.md)
-- [Nested instances in a map's coordinates were misplaced, and vanished if they turned](far-nest-is-misplaced.md)
-- [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
-- [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
-- [Skin that is far from the origin lets too much light through](far-skin-is-too-clear.md)
-- [A fast copy straightens the courses of an instancer's slow ones](fast-copy-straightens-slow-ones.md)
 - [The saturated surfaces of an ACEScg stage were clipped to Rec. 709](acescg-colours-clipped.md)
-- [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md): `render/anisotropy-breaks-energy`
+- [`--allow motion` for a shot's shutter left no `ferry:allowed`](allowed-shutter-leaves-no-trace.md)
+- [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md)
 - [The API took an override of a material that the scene lacked, and changed nothing](api-ignores-unknown-material.md)
+- [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
-- [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md): `operator/bake-cache-outlives-upgrade`
+- [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
+- [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md)
+- [`--frames` of a baked or pushed animation repeated one frame](baked-animation-stands-still.md)
 - [Baked emitters that lie in one another gave less than their sum](baked-emitters-in-one-place.md)
 - [A subdivided face of over 128 points came out lopsided](big-ngon-subdivides-lopsided.md)
+- [A PNG or JPEG sky from Blender 5.2 was too bright and pale](blender-5-sky-is-too-bright.md)
+- [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
 - [Brushed metal from Blender was brushed across, and turned the wrong way](blender-anisotropy-turned.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
+- [Float images of a Blender that works in ACEScg had each other's spaces](blender-images-swap-their-spaces.md)
+- [Blender's lights changed their units once their keys played](blender-keyed-lights-change-units.md)
 - [A Blender lamp was 10,000 times too bright or dim if its export was scaled to the stage's unit](blender-lamp-scaled-to-the-stage.md)
 - [Lamps in Blender's USD in centimetres were 10,000 times too dim](blender-lamps-in-centimetres.md)
 - [Ferry reversed the rotations that Blender exports correctly](blender-rotation-overcorrected.md)
+- [`motion:blurScale` was lost within a moving instance](blur-scale-lost-in-an-instance.md)
 - [A bounce could step through a surface that crosses its own](bounce-steps-through-a-crossing.md)
 - [A bounce could step through a sharp fold of a closed mesh](bounce-steps-through-sharp-fold.md)
-- [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md): `operator/bumps-turned-round`
-- [With a clamp, a sun that could not get in darkened a room](clamp-charges-blocked-light.md): `render/clamp-charges-blocked-light`
-- [Panes counted as scatterings, and so were clamped and used up bounces](clamp-dims-view-through-panes.md): `render/clamp-dims-view-through-panes`, `render/silent-limits`
+- [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md)
+- [A groom that travelled as a whole had strands of the wrong thickness](carried-groom-is-flattened.md)
+- [A push was acknowledged and not made, if another had used its `change_key`](change-keys-are-shared.md)
+- [With a clamp, a sun that could not get in darkened a room](clamp-charges-blocked-light.md)
+- [Panes counted as scatterings, and so were clamped and used up bounces](clamp-dims-view-through-panes.md)
 - [A light just behind a clear one was counted twice](clear-twin-counted-twice.md)
-- [A camera's clipping planes were ignored](clipping-ignored.md): `import/known-clipping-ignored`
-- [A coat over metal was up to 1.8 times too bright](coat-over-metal-too-bright.md): `render/coat-over-metal-too-bright`
+- [A camera's clipping planes were ignored](clipping-ignored.md)
+- [A coat over metal was up to 1.8 times too bright](coat-over-metal-too-bright.md)
 - [A smooth coat followed the normal map of its base](coat-takes-base-normal-map.md)
 - [A saturated texture under a pbrt coat was too saturated](coated-textures-too-saturated.md)
-- [Colour spaces were ignored on primvars and lights](colour-space-ignored.md): `import/colour-space-ignored`
-- [Some concave polygons were filled in](concave-polygons-filled.md): `import/concave-polygons-filled`
-- [With `--copies`, a replaced file was missed](copies-misses-edit.md): `client/copies-misses-edit`
-- [A cropped EXR was stretched over all of uv](cropped-exr-stretched.md): `import/cropped-exr-stretched`
+- [An instancer's copies of a volume count once if they lie in exactly one place](coincident-smoke-counts-once.md)
+- [Colour spaces were ignored on primvars and lights](colour-space-ignored.md)
+- [Some concave polygons were filled in](concave-polygons-filled.md)
+- [With `--copies`, a replaced file was missed](copies-misses-edit.md)
+- [A cropped EXR was stretched over all of uv](cropped-exr-stretched.md)
 - [Curves were not displaced, and points were by a multiple of their radius](curves-and-points-displaced-wrongly.md)
-- [Cut-outs were shrunk to 1,024 texels in silence](cut-out-shrunk-to-1024.md): `render/cut-out-shrunk-to-1024`
+- [Cut-outs were shrunk to 1,024 texels in silence](cut-out-shrunk-to-1024.md)
 - [Cut-outs and maps of opacity took the nearest texel](cut-outs-take-the-nearest-texel.md)
+- [A dark USD light lost its image, its cone and its type](dark-light-loses-its-shaping.md)
 - [A stage whose mesh light was dim, or whose instanced lamp was off, still got the default lights](dark-stage-gets-default-lights.md)
-- [`--denoise` darkened narrow crops](denoised-pixel-goes-black.md): `operator/denoised-pixel-goes-black`
+- [Some glows still turn the default lights on or off wrongly](default-lights-misjudge-some-glows.md)
+- [`--denoise` darkened narrow crops](denoised-pixel-goes-black.md)
 - [`--denoise` spoiled an image's edges, and left noise in narrow crops](denoiser-spoils-edges.md)
-- [`ferry diff` passed files that differ](diff-passes-different-files.md): `client/diff-passes-different-files`
-- [Dim lights in Blender's glTF files were 683 times too bright](dim-blender-lights.md): `import/dim-blender-lights`
+- [`ferry diff` passed files that differ](diff-passes-different-files.md)
+- [Dim lights in Blender's glTF files were 683 times too bright](dim-blender-lights.md)
 - [The doctor called an etcd member down just after `ferry farm up`](doctor-after-farm-up.md)
 - [The doctor blamed a sound standby for a frozen etcd member](doctor-blames-standby.md)
+- [The doctor passed a standby that reached a former copy of the store](doctor-passes-a-standby-on-a-former-copy.md)
+- [The doctor passed a standby with other tokens, another store or fewer copies](doctor-passes-a-standby-that-differs.md)
+- [The doctor passes a standby that no worker reaches](doctor-passes-a-standby-that-no-worker-reaches.md)
+- [The doctor passes a coordinator that cannot start](doctor-passes-nodes-that-cannot-start.md)
+- [The doctor tries the store only from the leader](doctor-passes-unreachable-store.md)
+- [`link/../x` was taken for another file](dots-after-a-link.md)
+- [A set that only glows got the default lights while the glow was off](faded-glow-turns-default-lights-on.md)
 - [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
 - [A far camera saw a glowing surface through what covered it](far-camera-sees-through-covers.md)
 - [A far point or spot light with no detailed geometry near it was rounded](far-lamp-alone-is-rounded.md)
 - [A far light with no detailed geometry near it was lost](far-light-alone-is-lost.md)
+- [Nested instances in a map's coordinates were misplaced, and vanished if they turned](far-nest-is-misplaced.md)
 - [An asset in a map's coordinates lost its detail, or vanished, once it was instanced](far-prototype-vanishes.md)
 - [In a map's coordinates, a skinned mesh and a curve vanished](far-rigs-and-curves-vanish.md)
+- [Skin that is far from the origin lets too much light through](far-skin-is-too-clear.md)
+- [A fast copy straightens the courses of an instancer's slow ones](fast-copy-straightens-slow-ones.md)
+- [The transform of a volume's field prim is ignored](field-transform-ignored.md)
 - [A ray inside five solids forgot one](fifth-solid-is-forgotten.md)
 - [A USD fill light that was snapped to a window's glass took half of the sky's light from the room](fill-light-in-a-window-blocks-the-sky.md)
 - [Light of over 1e15 from a baked emitter, a sky's texel or a very near lamp was cut](film-cuts-baked-emitters.md)
 - [The film cut a contribution of over 1e15 if its source was under 1e9](film-cuts-fireflies.md)
 - [Fine dots in a black and white map of opacity lost their share](fine-dots-lose-their-share.md)
+- [Flat curves of solid glass are not white in a furnace](flat-glass-curves-are-dark.md)
+- [Blender's export was not corrected once another tool had flattened it](flattened-blender-export-not-known.md)
+- [Fog with no `height` flickers with the scene's bounds](fog-flickers-with-the-bounds.md)
 - [The fog's default top was too high over a turned instance, or with a slanted `up`](fog-top-follows-boxes.md)
-- [A local folder hid the farm's scene, and took its name](folder-hides-farm-scene.md): `client/folder-hides-farm-scene`
+- [A local folder hid the farm's scene, and took its name](folder-hides-farm-scene.md)
 - [Leaves took the colour of the texels that are cut away](foliage-takes-cut-away-colour.md)
-- [`--frames` repeated the first frame of some animated stages](frames-repeat-first.md): `import/sequence-freezes`, `client/frames-repeat-first`
+- [After a move, the former store's word stood](former-stores-word.md)
+- [Some forms of velocities gave no blur](forms-of-velocities-ignored.md)
+- [`--frames` repeated the first frame of some animated stages](frames-repeat-first.md)
 - [With `--resolution`, a USD camera's framing hung on the last digit of its aperture](framing-hangs-on-rounding.md)
+- [A ribbon of glass that glows is not white in a furnace](glowing-glass-ribbons-are-not-thin.md)
 - [A glowing pane lost the light beyond it at the last bounce](glowing-pane-loses-light.md)
-- [Displacement read the wrong channel, and float images lost their sign](height-and-normal-channels.md): `import/height-and-normal-channels`
+- [glTF's attenuation tinted the opaque and the metal parts of a material](gltf-attenuation-tints-opaque-parts.md)
+- [glTF's glass absorbed as if its node had no scale](gltf-glass-ignores-its-scale.md)
+- [glTF animation by pointer stands still](gltf-pointer-animation-stands-still.md)
+- [A glTF skin or morph blurred through five poses, however it moved](gltf-skin-blurs-through-five-poses.md)
+- [A glTF twin's edit went to another lamp](gltf-twins-swap-edits.md)
 - [glTF's vertex colours were one to a triangle](gltf-vertex-colours-flat.md)
+- [A light group changed how much a mesh light gave](group-changes-mesh-light.md)
+- [A group changed the colour of a mesh light over 10,000 K](group-changes-temperature.md)
+- [A mesh light in a group ignored what was said of its object](grouped-mesh-light-ignores-its-object.md)
+- [A spot that grows within the shutter keeps its first power](growing-spot-keeps-its-first-power.md)
+- [What grew within the shutter kept the form that it began with](growing-surfaces-keep-their-first-form.md)
+- [Displacement read the wrong channel, and float images lost their sign](height-and-normal-channels.md)
+- [A camera that a shot holds still keeps the blur of the stage's move](held-camera-keeps-its-blur.md)
+- [A light that a shot holds still keeps its streak](held-light-keeps-its-streak.md)
+- [A spline's stepped key within the shutter leaves a streak](held-spline-leaves-a-streak.md)
+- [A camera in a payload or an instance was passed over](hidden-camera-is-passed-over.md)
+- [The glint of a glow that was hidden from diffuse rays went to the diffuse layers](hidden-glow-glints-as-diffuse.md)
 - [A glTF camera under a hidden node was passed over](hidden-gltf-camera.md)
-- [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md): `render/ice-stops-absorption`
+- [A frame that hid a payload cut to another camera](hidden-payload-changes-the-camera.md)
+- [Lights that were switched off in a payload turned the default lights on](hidden-payload-gets-default-lights.md)
+- [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md)
+- [With a closed shutter, instances are not matched by their `ids`](ids-unmatched-with-closed-shutter.md)
 - [The colour space, wrap or path of an image was misread](image-spaces-misread.md)
 - [An image did not inherit its prim's colour space](images-ignore-their-colour-space.md)
-- [`--camera`, `--variant` and `--time` were ignored for a baked scene](import-options-ignored.md): `client/import-options-ignored`
-- [An instanced lamp that was modelled away from its origin shaded itself](instanced-lamp-shades-itself.md): `render/instanced-lamp-shades-itself`
+- [`restore --patience` exited 0 on a mirror that lacked the data](impatient-restore-skips-its-comparison.md)
+- [`--camera`, `--variant` and `--time` were ignored for a baked scene](import-options-ignored.md)
+- [Some things that change a picture got a warning or no word](importers-only-warn-of-other-pictures.md)
+- [An instanced lamp that was modelled away from its origin shaded itself](instanced-lamp-shades-itself.md)
+- [Instanced lamps all took the first one's light link](instanced-lamps-share-a-link.md)
+- [Skin turned dark once its asset was instanced](instanced-skin-is-darker.md)
 - [If an instancer's first window was dark, all its lit windows got one colour](instancer-ignores-primvar-if-first-is-off.md)
 - [A point instancer with one hidden id and several instances vanished](instancer-with-too-few-ids-vanishes.md)
 - [Instances of a mesh with vertex colours all got the first one's tint](instances-share-first-tint.md)
-- [Instances that differed were given the first one's prototype](instances-share-wrong-prototype.md): `import/instances-share-wrong-prototype`
-- [A request key gave the image of another scene or shot](key-of-another-frame.md): `coordinator/one-key-two-frames`, `client/key-ignores-scene`, `promises/key-of-another-scene`
+- [Instances that differed were given the first one's prototype](instances-share-wrong-prototype.md)
+- [A job is taken back without its scene, and a push does not revive it](jobs-come-back-without-their-scene.md)
+- [Karma's layers of reflection lack mirrors](karma-glossy-layer-lacks-mirrors.md)
+- [Kept hits lack their motion vectors](kept-hits-lack-motion-vectors.md)
+- [A request key gave the image of another scene or shot](key-of-another-frame.md)
+- [A light with keys stands still within the shutter](keyed-light-is-not-blurred.md)
 - [Every copy of a lamp had the visibility of its first instance](lamps-take-first-instances-visibility.md)
 - [A large seed with keys gave several frames the same noise](large-seed-stands-still.md)
+- [A film of 256 sums lost light on a farm](largest-film-loses-light.md)
+- [The layers of light groups come and go within a sequence](layers-come-and-go.md)
+- [A level set with a wide outer band is too thin](level-set-with-wide-outer-band.md)
+- [A prototype in a library lost its light's blockers](library-prototype-loses-blockers.md)
+- [A prototype in a library lost its light's links](library-prototype-loses-links.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
-- [With no bounces, a farm refused shadow rays that went through panes](retraced-ray-refused-at-no-bounces.md)
-- [Smoke that had velocities only where it was lost its mass](moving-smoke-loses-mass.md)
-- [An instancer's copies of a volume count once if they lie in exactly one place](coincident-smoke-counts-once.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
-- [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md): `render/light-leaks-into-sealed-room`
-- [USD lights were changed or dropped in silence](lights-changed-in-silence.md): `import/lights-changed-in-silence`
+- [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md)
+- [A light that grows from nothing stays dark](light-that-grows-from-nothing.md)
+- [USD lights were changed or dropped in silence](lights-changed-in-silence.md)
 - [The saturated lights of an ACEScg stage are clipped to Rec. 709](lights-clipped-to-rec709.md)
 - [A light that was linked to a part of an instance shone on nothing](links-in-instances.md)
 - [In a map's coordinates, the position that `ferry live` showed was metres off](live-copies-rounded-position.md)
+- [`ferry live` changed or deleted the wrong light of a printed shot](live-edits-wrong-printed-light.md)
+- [An emitter's controls were dead under a later pattern, and Off lost its gain](live-emitter-controls.md)
+- [The final of `ferry live` was of the scene that a name had meant before](live-final-is-of-an-older-scene.md)
+- [A failed Send final went unseen, and a double click sent two](live-final-unseen-or-doubled.md)
 - [`ferry live` stopped watching a sky that was not there yet](live-forgets-late-sky.md)
-- [`ferry live` gave a deleted light's changes to a new one](live-takes-new-light-for-deleted.md)
-- [The pages were behind nine-digit numbers, allowed kinds and area lights' cones](pages-behind-new-features.md)
-- [`ferry live` kept an old sky](live-keeps-old-sky.md): `client/live-keeps-old-sky`
+- [`ferry live` kept an old sky](live-keeps-old-sky.md)
+- [`ferry live` gave a deleted light's changes to a new one in its place](live-knows-lights-by-place.md)
+- [`ferry live` lost control of a mesh light whose object was given a group](live-loses-a-regrouped-mesh-light.md)
 - [A click on a holdout in `ferry live` found "the sky"](live-pick-misses-holdout.md)
 - [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
-- [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md): `client/live-solo-shows-all`
+- [`ferry live` ignored an edited `shutter` and a saved source](live-reads-its-source-once.md)
+- [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md)
+- [`ferry live` gave a deleted light's changes to a new one](live-takes-new-light-for-deleted.md)
 - [A connection that USD could not follow was dropped in silence](lost-connections-ignored.md)
+- [The bar in a light path expression binds more loosely than in OSL](lpe-bar-binds-loosely.md)
+- [`channels` within a node's definition in a .mtlx file is ignored](materialx-channels-in-definition-ignored.md)
+- [An empty `fromspace` skips the transform](materialx-empty-space-skips-transform.md)
+- [A graph's input with `defaultgeomprop` in a .mtlx file is zero](materialx-graph-default-uv-is-zero.md)
+- [`inherit` in a .mtlx file is ignored](materialx-inherit-ignored.md)
+- [`geomcolor` ignores its `index`](materialx-later-geomcolor-is-the-first.md)
+- [An override of a node in a .mtlx file is lost](materialx-node-override-lost.md)
 - [Some MaterialX nodes gave other values than MaterialX's own library](materialx-nodes-differ.md)
+- [What Ferry does not read of a .mtlx file passes in silence](materialx-unread-parts-pass.md)
+- [A volume's material in a .mtlx file is lost](materialx-volume-material-lost.md)
+- [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
 - [A TGA file that starts at its right was mirrored](mirrored-tga.md)
-- [A missing value clip made its mesh vanish](missing-value-clip.md): `import/missing-value-clip`
-- [What moved while the shutter was open was drawn standing still](moving-prims-drawn-still.md): it is refused, since objects do not blur
-- [Hiding one object could hide another](names-collide.md): `render/names-collide`
+- [A missing value clip made its mesh vanish](missing-value-clip.md)
+- [Hair on a mesh loses its direction when it is mixed with another surface](mixed-hair-cards-lose-their-direction.md)
+- [A moment of wrong bytes was taken for a loss, and lasting damage was forgotten](moment-of-wrong-bytes.md)
+- [The layer `motion` changes the beauty's last bits, if the source has no shutter](motion-layer-changes-last-bits.md)
+- [With the layer of motion, a thing of no size shows as a speck](motion-layer-shows-what-has-no-size.md)
+- [Glowing curves that sway are pinched, or vanish](moving-glowing-curves-are-thin.md)
+- [A moving instance's blocker ran ahead of its lamp](moving-instance-misplaces-blocker.md)
+- [What moved while the shutter was open was drawn standing still](moving-prims-drawn-still.md)
+- [Smoke that had velocities only where it was lost its mass](moving-smoke-loses-mass.md)
+- [Hiding one object could hide another](names-collide.md)
+- [A name's new scene was rendered with its removed scene's camera and lights](new-scene-gets-removed-shot.md)
 - [A normal map under a texture transform was lit from the wrong side](normal-map-turns-with-its-uv.md)
+- [A normalized light that changes size within the shutter gains or loses power](normalized-light-gains-power.md)
+- [After going back, 289be607 may give an expired job's number again](numbers-after-going-back.md)
 - [A farm that knew that etcd had gone back in time rendered a name's older scene](old-records-while-keepers-are-down.md)
+- [One pack was taken for a whole image](one-pack-taken-for-an-image.md)
+- [An OpenCue job did not pin an image that followed a comment](opencue-misses-a-commented-image.md)
+- [An OpenCue sequence mixed two versions of its shot](opencue-mixes-shots.md)
 - [An operator who had been an artist was given an older scene](operator-renders-own-old-scene.md)
+- [A .mtlx file's image made a scene's id depend on its package's name](packaged-image-changes-the-id.md)
+- [After a move, a job was done with tiles that only the former store had](packs-in-the-former-store.md)
+- [The page hides why an image cannot come](page-hides-why-an-image-cannot-come.md)
+- [The page went on saying that the store was away after it was back](page-keeps-an-old-holdup.md)
+- [After `--supersede` with another scene, the page's Cryptomatte keeps the old scene's names](page-keeps-an-old-scenes-names.md)
+- [The pages were behind nine-digit numbers, allowed kinds and area lights' cones](pages-behind-new-features.md)
+- [A link by pattern was dropped in nests and point instancers](pattern-link-is-lost-in-nests.md)
+- [pbrt's `encoding` of a gamma was applied to an image of floats](pbrt-gamma-bends-floats.md)
+- [A pbrt scene's includes could be of two versions](pbrt-includes-mix-versions.md)
 - [A pbrt image that gave a number was read by its colour, and not its alpha](pbrt-number-ignores-alpha.md)
 - [A PLY file of doubles in a map's coordinates lost its detail](ply-doubles-rounded.md)
 - [Points and shapes ignored their texture coordinates](points-and-shapes-ignore-their-uv.md)
-- [A link that moved during one push spoiled all later pushes](poisoned-stamp.md): `client/poisoned-stamp`
+- [Points that only value clips give are not blurred](points-only-in-clips-are-sharp.md)
+- [A link that moved during one push spoiled all later pushes](poisoned-stamp.md)
 - [A USD mesh with a skeleton or a blend shape lost its normals](posed-meshes-lose-normals.md)
+- [A print that was made with `--camera` or `--variant` rendered the default ones](print-forgets-its-camera.md)
+- [An unedited print froze the stage's `objects` and `materials`](print-freezes-objects.md)
 - [A shot with a camera of its own was blurred by the motion of the scene's](printed-shot-follows-camera-motion.md)
+- [Deleting one of a print's twin lights froze the rest](printed-twins-freeze.md)
+- [Two builds whose rays or messages differed could share a farm](probe-blind-to-records.md)
+- [A point instancer that is a proxy dropped the parts that are for rendering](proxy-instancer-drops-its-render-parts.md)
 - [A push said "Read 9 of 8"](push-counts-files-twice.md)
+- [Damage in the store that only a client has seen is not mended](push-does-not-mend-what-verify-found.md)
 - [A push left out a far PLY file of doubles](push-drops-ply-of-doubles.md)
+- [The push that should mend the store left most lost blobs lost](push-leaves-lost-objects.md)
 - [A file that was saved during a push gave a scene of neither version](push-mixes-two-versions.md)
-- [The Python client reset the rest of the fog](python-fog-not-merged.md): `client/python-fog-not-merged`, `promises/python-fog-not-merged`
+- [A push mixed two versions of a USD payload](push-mixes-versions.md)
+- [The Python client reset the rest of the fog](python-fog-not-merged.md)
+- [Python and the API dropped the scene's lights, and ignored a long shutter](python-has-its-own-merge.md)
+- [Fog over an animated, quantized glTF mesh gave a black frame](quantized-gltf-blackens-fog.md)
+- [The queue's rows slide under a resting pointer, so a click changes another job](queue-rows-slide-under-the-pointer.md)
 - [A reader took the end of an earlier push for the end of its own](reader-believes-earlier-push.md)
-- [Readers of two versions of a file took each other's scene, or waited for ever](readers-of-two-versions.md): `client/readers-ignore-main-file`, `client/readers-deadlock`
+- [Readers of two versions of a file took each other's scene, or waited for ever](readers-of-two-versions.md)
+- [A backup that had exited 75 was made later, and pinned the store](refused-backup-is-made-later.md)
+- [The page's Regions paints a scene that is safe in the store as "Lost"](regions-paints-a-stored-scene-lost.md)
 - [Controls that only another renderer reads were ignored](renderers-controls-ignored.md)
+- [The lamp of a resized Blender asset was four times as bright once flattened](resized-blender-export-is-too-bright.md)
+- [A shot's `resolution` left the scene's crop in its old pixels](resolution-misplaces-crop.md)
+- [`restore` of a removed backup exited 0 on the farm that came from it](restore-of-a-removed-backup-exits-0.md)
+- [`restore` exited 0 on a mirror that lacked the backup's scene and image](restore-of-an-unfinished-mirror-exits-0.md)
 - [After a restore, a job's number goes to another artist's job](restore-reuses-job-number.md)
 - [Rough solid glass shows twice a light that it does not shade](rough-glass-shows-unshaded-light-twice.md)
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
+- [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md)
 - [A metallic UsdPreviewSurface with an opacity below one became an opaque white mirror](see-through-metal-turns-opaque.md)
+- [A sequence mixes two versions of a stage that is saved meanwhile](sequence-mixes-versions-of-its-source.md)
 - [A sequence read all its images again when one that had keys changed](sequence-rereads-images.md)
 - [A save of the shot file in mid-sequence changed the later frames](sequence-rereads-shot.md)
+- [A sequence took up a new layer that hid one on the search path](sequence-takes-up-a-new-layer.md)
 - [Links after the sixteenth were dropped, and a link to a part was widened to its instance](seventeenth-link-lights-everything.md)
-- [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md): `import/shapes-ignore-skeletons`
-- [Curves with too few points were dropped or shortened](short-curves-vanish.md): `import/short-curves-vanish`
+- [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md)
+- [`--threads` decided whether an instancer was seen](shared-prototype-takes-first-visibility.md)
+- [A sharp frame of a stage with no shutter has no motion vectors](sharp-frame-has-no-vectors.md)
+- [A sharp frame's motion vectors leave out a keyed camera](sharp-frame-lacks-camera-vectors.md)
+- [`"shutter": 0` misses the frame's time if the camera's shutter leaves that out](sharp-frame-misses-its-time.md)
+- [Curves with too few points were dropped or shortened](short-curves-vanish.md)
+- [A sequence lost its `shutter` with its file, and long lists took quadratic time](shot-file-is-outlined-again.md)
 - [A shot file that was keyed as a whole lost its lights](shot-keyed-whole.md)
-- [A lamp shone through a near shade, and very bright light was cut](silent-limits.md): `render/silent-limits`
+- [A mesh light that shrank fiftyfold shone out of its case](shrinking-mesh-light-leaves-its-surface.md)
+- [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
+- [One artist's `shutter` changed what a pushed name meant](shutter-moves-name.md)
+- [A lamp shone through a near shade, and very bright light was cut](silent-limits.md)
 - [Small parts of a large subdivision mesh were not round](small-parts-not-round.md)
-- [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md): `render/smudged-window-doubles-light`
+- [Plain smoke ignored `displayOpacity`, and a field named `displayColor`](smoke-ignores-display-opacity.md)
+- [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md)
+- [A leader that comes back from a snapshot of its machine gives job numbers twice](snapshot-repeats-job-numbers.md)
 - [A soft cut-out was denser along the edges of its triangles](soft-cut-out-tested-twice.md)
 - [With no pixel filter, a soft cut-out was speckled at any number of samples](soft-cut-outs-never-converge.md)
 - [An older rig kept its bind pose, and a studio's own prim was refused](sound-stages-misread.md)
 - [A minute mesh within 1,024 of its prototype's zero was rounded away](speck-near-prototypes-zero.md)
-- [The queue showed another job's thumbnail](stale-thumbnail.md): `operator/stale-thumbnail`
+- [Smoke with its velocity in three grids is sharp](split-velocity-fields-ignored.md)
+- [A USD stage baked to another scene for each number of cores](stage-depends-on-cores.md)
+- [The queue showed another job's thumbnail](stale-thumbnail.md)
 - [An anisotropic standard surface was much smoother than MaterialX's](standard-surface-anisotropy-too-smooth.md)
+- [A still with no time did not blur its shot's keys](still-does-not-blur-its-keys.md)
+- [Commands around the store said or did the wrong thing](store-commands-that-misled.md)
+- [A sharp scene that d44ac740 baked could no longer be blurred](stored-sharp-scene-refuses-a-shutter.md)
 - [One triangle near zero spoiled a scene that lay far from it](stray-spoils-far-scene.md)
 - [An instance that was stretched or sheared had blurred textures](stretched-instances-blur-textures.md)
-- [A submit of an older version left the name on the newer one](submit-leaves-name.md): `client/submit-leaves-name`
+- [A submit of an older version left the name on the newer one](submit-leaves-name.md)
 - [One `submit` of a file hid the farm's name from an artist for good](submitted-file-hides-a-name.md)
-- [Subsets lost their materials in a prototype under a class](subsets-of-class-prototypes.md): `import/subsets-of-class-prototypes`
-- [A damaged copy of a texture gave a wrong image](swapped-texture.md): `worker/swapped-texture`
-- [What a prim pointed at in another payload was lost](targets-in-unloaded-payloads.md): `import/targets-in-unloaded-payloads`
-- [`temperature` had the wrong colour with `"convert_colors": false`](temperature-ignores-acescg.md): `render/temperature-ignores-acescg`
+- [A subset with no family lost its material in silence](subset-without-a-family-is-ignored.md)
+- [Subsets lost their materials in a prototype under a class](subsets-of-class-prototypes.md)
+- [Curves with subsurface are black](subsurface-curves-are-black.md)
+- [Subsurface with an opacity under one loses light](subsurface-with-opacity-loses-light.md)
+- [An override on the shader of a .mtlx file's surface was lost](surface-shaders-override-is-lost.md)
+- [An asset's folder that was swapped by renames gave a scene of neither version](swapped-folder-mixes-versions.md)
+- [A damaged copy of a texture gave a wrong image](swapped-texture.md)
+- [What a prim pointed at in another payload was lost](targets-in-unloaded-payloads.md)
+- [`temperature` had the wrong colour with `"convert_colors": false`](temperature-ignores-acescg.md)
+- [A textured instance depended on its package](textured-instance-depends-on-its-package.md)
 - [A thin thing lost its texture along its length](thin-things-lose-their-texture.md)
 - [A cut-out's threshold was applied to whole texels](threshold-cuts-whole-texels.md)
-- [glTF's diffuse transmission darkened the metal of the same material](translucency-darkens-metal.md): `render/translucency-darkens-metal`
+- [`--time` took a shot's first keys, and one `shutter` for all frames](time-ignores-keys.md)
+- [glTF's diffuse transmission darkened the metal of the same material](translucency-darkens-metal.md)
 - [Two triangles could share the 32 bits that settle a tie](triangles-that-share-a-name.md)
-- [A text PLY file that was cut within its last number was accepted](truncated-text-ply.md): `import/truncated-text-ply`
-- [A .usdz that was cut short was accepted](truncated-usdz.md): `import/truncated-usdz`
-- [Two area lights in one place lost light](twin-lights-lose-light.md): `render/twin-lights-lose-light`
+- [A text PLY file that was cut within its last number was accepted](truncated-text-ply.md)
+- [A .usdz that was cut short was accepted](truncated-usdz.md)
+- [A tumbling mesh light in a group lit its own surface](tumbling-light-lights-itself.md)
+- [A mesh light in a group went dark as it turned about two axes](tumbling-mesh-light-goes-dark.md)
+- [Two area lights in one place lost light](twin-lights-lose-light.md)
 - [Of two sloping surfaces in one place, one could shade the other](twin-surfaces-shade-each-other.md)
 - [Of two detailed places that are very far apart, one loses its detail](two-far-places-lose-detail.md)
+- [`ferry bake a.usda b.usda` gave the second file the first's bindings](two-stages-swap-materials.md)
 - [A .tx that was converted to ACEScg, or to a space with blanks in its name, was decoded from sRGB again](tx-converted-to-acescg-decoded-twice.md)
 - [A cut at a UDIM border could open a crack at a seam](udim-cut-cracks-seams.md)
 - [A UDIM set of heights dropped to zero along the far borders of its tiles](udim-displacement-drops-border.md)
-- [UDIM tiles of a USD stage were lost](udim-tiles-lost.md): `import/udim-tiles-lost`
+- [UDIM tiles of a USD stage were lost](udim-tiles-lost.md)
+- [A lamp that was never drawn left an animation black](undrawn-lamp-turns-default-lights-off.md)
+- [What was not drawn raised the fog's top](undrawn-things-raise-the-fog.md)
+- [A primvar that did not fit hid sound velocities](unfit-primvar-hides-velocities.md)
+- [Other renderers' controls that are on none of Ferry's lists are dropped in silence](unlisted-controls-pass-in-silence.md)
+- [A store that was not mounted was said to have no backups](unmounted-store-has-no-backups.md)
+- [Speeds with no samples froze an instancer](unsampled-speeds-freeze-instancer.md)
+- [Velocities with no samples took the blur from a cache](unsampled-speeds-take-blur.md)
 - [A light that a rough sheet of glass does not shade counted twice beyond it](unshaded-light-counts-twice-beyond-a-rough-sheet.md)
 - [A light that solid glass does not shade counted twice beyond that glass](unshaded-light-counts-twice-beyond-glass.md)
-- [A light that water did not shade left its bed black](unshadowed-water-turns-black.md): `render/unshadowed-water-turns-black`
+- [A light that water did not shade left its bed black](unshadowed-water-turns-black.md)
 - [Parts of a stage's camera and render settings were ignored](usd-camera-and-settings-ignored.md)
-- [USD geometry that Ferry could not draw was left out](usd-geometry-left-out.md): `import/unknown-prims-vanish`, `import/known-geometry-left-out`
+- [USD geometry that Ferry could not draw was left out](usd-geometry-left-out.md)
 - [A normalized IES profile was divided by its peak, where USD keeps the light's energy](usd-ies-normalize.md)
 - [A USD light that nothing showed cast a black shadow](usd-lights-cast-shadows.md)
 - [A USD light that excluded a few props lost its halo, or shone through the fog undimmed](usd-link-drops-fog.md)
@@ -454,416 +450,424 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Several small things in a source were changed with no warning](usd-silent-approximations.md)
 - [A USD spot light made no highlight on car paint, glass, water or chrome](usd-spot-has-no-reflection.md)
 - [A stage's lights did not do what UsdLux says](usdlux-inputs-ignored.md)
+- [A mesh light that is scaled to zero shines through a tight case](vanishing-mesh-light-leaks.md)
 - [One artist's `submit --variant` changed what a pushed name meant for everybody](variant-moves-name.md)
 - [A vast floor was shaded in the wrong place](vast-floor-moves-its-hits.md)
+- [A stage that asks for vectors stopped the shot's own blur](vectors-of-a-stage-stop-the-shots-blur.md)
+- [`verify` exits 1 for the old number of a job that an upgrade started again](verify-of-restarted-job-exits-1.md)
 - [USD's vertex colours turned grey at a distance and in bounce light](vertex-colours-turn-grey.md)
-- [A volume's glow ignored the gain and tint of its group](volume-glow-ignores-its-group.md)
 - [The visibility and matte primvars of other renderers were ignored](visibility-primvars-ignored.md)
+- [A volume's glow ignored the gain and tint of its group](volume-glow-ignores-its-group.md)
+- [A wide nest's scene depended on `--memory`](wide-nest-depends-on-memory.md)
+- [A nest that was both wide and large was misplaced](wide-nest-is-misplaced.md)
+- [A rectangle that widens within the shutter also widens its cone](widening-light-widens-its-cone.md)
 - [What an importer could not render ended in exit 0](wrong-pictures-exit-0.md)
 
 ## Fixed: security
 
-- [A coordinator that has just started serves a revoked token](revoked-token-passes-at-start.md): `coordinator/revoked_token_passes_at_start`
-- [A restore, or an etcd that goes back in time, revives revoked tokens](restore-revives-revoked-token.md): `coordinator/restore_revives_revoked_token`
-- [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md): `coordinator/unfinished_submits_swell_leader`
 - [An artist could take more than their share of the disks in three ways](artists-share-has-gaps.md)
 - [One artist could fill small disks for good through the cache of summaries](bake-cache-fills-disks.md)
-- [An artist could forge another's blob](forged-blob.md): `security/forged-blob`
-- [An artist could put her own texture into another's push](forged-summary.md): `security/forged-summary`
+- [An artist could forge another's blob](forged-blob.md)
+- [An artist could put her own texture into another's push](forged-summary.md)
 - [Names, folders and wheels were trusted too far](hardening.md)
-- [A page over plain HTTP could give orders through an operator's browser](http-origin.md): `security/http-origin`
+- [A page over plain HTTP could give orders through an operator's browser](http-origin.md)
 - [One artist could use up every name, scene or disk](one-artist-takes-all.md)
-- [An artist could rename and remove another's scene](others-scene.md): `security/others-scene`
+- [An artist could rename and remove another's scene](others-scene.md)
+- [A restore, or an etcd that goes back in time, revives revoked tokens](restore-revives-revoked-token.md)
 - [A token that root had revoked went on working](revocation-makes-tokens-unreadable.md)
-- [A revoked token still worked at some coordinators](revoked-tokens.md): `security/linked-tokens`
-- [Another artist's scene could make the client upload a private image](scene-names-a-path.md): `security/scene-names-a-path`
+- [A coordinator that has just started serves a revoked token](revoked-token-passes-at-start.md)
+- [A revoked token still worked at some coordinators](revoked-tokens.md)
+- [Another artist's scene could make the client upload a private image](scene-names-a-path.md)
 - [A stranger could use up etcd's descriptors](strangers-use-up-etcds-descriptors.md)
+- [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md)
 
 ## Fixed: crashes
 
-- [Installing the packages in a chroot killed the machine's other etcd processes](install-kills-other-etcds.md)
-- [A pattern that crashes USD was blamed on a damaged layer](pattern-crashes-usd.md)
-- [A peer's split samples could stop a keeper](split-samples-pass-the-range.md)
-- [A job's damaged counts could stop each leader in turn](short-counts-stop-every-leader.md)
-- [Sound OpenVDB files were refused, or ran the client out of memory](openvdb-log-lands-in-the-pipe.md): `specs/vdb-from-openvdb-13`, `specs/vdb-two-grids-of-one-name`, `specs/vdb-shared-tree-called-damaged`
-- [Looking at the layer `motion` killed workers and coordinators](motion-layer-kills-nodes.md): `pages/motion_layer_kills_nodes`
-- [A network with many lookups killed workers that have many threads](many-lookups-kill-workers.md): `worker/many_lookups_kill_workers`
-- [A frame with 64 path layers killed small workers](many-layers-kill-small-workers.md): `worker/many_layers_kill_small_workers`
-- [A ray that had hit a light which the shot lacks killed a worker](forged-light-hit-kills-worker.md): `known/forged_light_hit_kills_worker`
 - [An exception that was no `Error` ended the node](any-exception-ends-a-node.md)
 - [A command could crash as it exited, after it had succeeded](crash-at-exit.md)
 - [A node could crash as it detached a short thread](detached-thread-race.md)
+- [A damaged errand could lead a ray out of a tree](errand-behind-its-ray.md)
+- [A ray that had hit a light which the shot lacks killed a worker](forged-light-hit-kills-worker.md)
 - [A worker read an index that it had no room for, and returned free memory too late](index-read-past-the-cap.md)
+- [Installing the packages in a chroot killed the machine's other etcd processes](install-kills-other-etcds.md)
 - [A queue of very large frames outgrew the leader's memory](large-frames-outgrow-the-leader.md)
-- [The leader's memory grew with every version of a big scene](leader-outgrows-its-memory.md): `limits/leader-outgrows-its-memory`
-- [A failed read or a full disk aborted the worker](lost-state-aborts-keeper.md): `worker/failed-read-aborts-keeper`, `known/full-disk-abort`
+- [The leader's memory grew with every version of a big scene](leader-outgrows-its-memory.md)
+- [A failed read or a full disk aborted the worker](lost-state-aborts-keeper.md)
+- [A frame with 64 path layers killed small workers](many-layers-kill-small-workers.md)
+- [A network with many lookups killed workers that have many threads](many-lookups-kill-workers.md)
 - [A malformed message could end a worker some time later](messages-end-a-worker.md)
 - [A missing record of a worker would have stopped every leader](missing-worker-record.md)
-- [A scene named with another's id left a record that killed every leader](name-like-an-id.md): `coordinator/name-like-an-id-kills-leaders`
-- [One record from another version killed every leader](old-job-kills-every-leader.md): `operator/old-job-kills-every-leader`
-- [Removing a scene with 99 names killed both coordinators](removal-of-many-names.md): `coordinator/removal-of-many-names-crashes`
-- [An index that repeated a companion killed every worker](repeated-companions.md): `security/repeated-companions`
-- [Skies that shared an image took a worker past its cap](shared-sky.md): `security/shared-sky`
-- [A small worker loaded a shot that was twice its cap](small-worker-passes-cap.md): `coordinator/small-worker-over-cap`, `promises/small-worker-passes-cap`
+- [Looking at the layer `motion` killed workers and coordinators](motion-layer-kills-nodes.md)
+- [A scene named with another's id left a record that killed every leader](name-like-an-id.md)
+- [One record from another version killed every leader](old-job-kills-every-leader.md)
+- [Sound OpenVDB files were refused, or ran the client out of memory](openvdb-log-lands-in-the-pipe.md)
+- [A pattern that crashes USD was blamed on a damaged layer](pattern-crashes-usd.md)
+- [Removing a scene with 99 names killed both coordinators](removal-of-many-names.md)
+- [An index that repeated a companion killed every worker](repeated-companions.md)
+- [Skies that shared an image took a worker past its cap](shared-sky.md)
+- [A job's damaged counts could stop each leader in turn](short-counts-stop-every-leader.md)
+- [A small worker loaded a shot that was twice its cap](small-worker-passes-cap.md)
 - [The kernel's socket buffers have no bound in total](socket-buffers-not-bounded.md)
-- [Many jobs with many layers took workers past their cap](tracers-pass-the-cap.md): `worker/many-jobs-pass-cap`
+- [A peer's split samples could stop a keeper](split-samples-pass-the-range.md)
+- [Many jobs with many layers took workers past their cap](tracers-pass-the-cap.md)
+- [Two types were both `ferry::Rank`](two-types-named-rank.md)
 - [A ray with an extra that no ray has aborted its worker](unknown-extra-aborts-worker.md)
 - [Two odd stages ended in a Python traceback](usd-tracebacks.md)
-- [A viewer could run the leader out of memory](viewer-swells-leader.md): `security/viewer-swells-leader`
-- [A damaged errand could lead a ray out of a tree](errand-behind-its-ray.md)
-- [Kept hits lack their motion vectors](kept-hits-lack-motion-vectors.md)
+- [A viewer could run the leader out of memory](viewer-swells-leader.md)
 
 ## Fixed: hangs
 
-- [Save in `ferry live` hung while another program had a lock on the shot's folder](live-save-waits-for-a-locked-folder.md)
-- [`farm up` waited a minute and failed, for want of `farm.json` or with a new `ca.pem`](farm-up-waits-in-vain.md)
-- [Frames went on resting in an outage, though the workers with their pages were back](rest-outlasts-the-pages-return.md)
-- [Python waited for ever for a job's printed number, and refused farms that `ferry` takes](python-refuses-what-ferry-takes.md)
-- [A job whose damaged counts passed its order was traced for ever](damaged-counts-pass-the-order.md)
-- [A move of the store stayed made after its coordinator had been corrected](undone-move-stays-made.md)
-- [A collection's predicate over nested instances can take hours to read](predicate-reads-for-hours.md): `known/predicate_reads_for_hours`
-- [Five nested instancers of minute copies take minutes to trace](minute-nests-never-end.md): `known/minute_nests_never_end`
-- [`ferry generate` got nowhere beside any frame on workers of 128 MB](generate-starves-beside-frames.md)
-- [Frames that waited for a failing store's texture pages held up those that needed none](frames-without-pages-hold-the-farm.md)
-- [`--denoise` with many layers stands still on workers of 512 MB](denoise-stalls-with-many-layers.md): `client/denoise_stalls_with_many_layers`
-- [An upgrade onto new workers left a job paused for a day](upgrade-with-new-workers-strands-a-job.md)
-- [A paused frame's tiles on a small disk stopped another frame](paused-tiles-strand-another-job.md)
-- [Many workers on few cores traced the same pieces over and over](many-workers-repeat-their-work.md): `stress/many_workers_repeat_their_work`
-- [An accepted job waited ten minutes behind images that were past their time](job-waits-for-booting-workers-room.md)
-- [`timeCodesPerSecond = 0` spins for ever](zero-time-codes-a-second-hangs.md): `public/zero_time_codes_a_second_hangs`
-- [One worker that reaches no gateway stalls all pushes](worker-without-gateway-stalls-pushes.md): `known/worker_without_gateway_stalls_pushes`
-- [A farm that d44ac740 restored takes no order if it is upgraded while its store is down](upgraded-restored-farm-needs-its-store.md)
-- [A leader that only the clients cannot reach keeps the lead](unreachable-leader-keeps-the-lead.md): `known/unreachable_leader_keeps_the_lead`
-- [Two workers that cannot reach the store stop pushes](two-workers-without-the-store-stop-pushes.md): `durability/two_workers_without_the_store_stop_pushes`
-- [A small newcomer stranded a queued frame](small-newcomer-strands-a-queued-frame.md)
-- [One small disk kept a stored scene off all the disks](small-disk-keeps-a-stored-scene-away.md)
-- [Clocks that are 20 minutes off shut a farm with an S3 store](skewed-clock-shuts-an-s3-store.md): `promises/skewed_clock_shuts_an_s3_store`
-- [A stored scene's second copy took the room of its only job](second-copy-takes-the-only-jobs-room.md)
-- [One stray object with an odd key stops all collection in an S3 store](s3-odd-key-stops-collection.md): `specs/s3-odd-key-stops-collection`
-- [A leader that keeps restarting keeps the lead](restarting-leader-keeps-the-lead.md): `known/restarting_leader_keeps_the_lead`
-- [A folder store that hung for over six minutes stays dead after it is mounted again](remounted-store-stays-dead.md): `promises/remounted_store_stays_dead`
-- [Backups that come more often than `keep-images` stop all expiry](regular-backups-stop-expiry.md): `operator/regular_backups_stop_expiry`
-- [While the store is down, a new leader takes no `refine`](refine-waits-for-a-failing-store.md): `promises/refine_waits_for_a_failing_store`, `operator/store_outage_stops_refine`
-- [Two programs that poll for backups starve each other](polled-backups-starve-each-other.md)
-- [`ferry live` kept the old picture if a sublayer was saved just after the root](live-stalls-after-two-saves.md)
-- [A leader that alone cannot reach the store keeps the lead](leader-without-the-store-keeps-the-lead.md): `promises/leader_without_the_store_keeps_the_lead`
-- [A restore that exits 75 can leave its claim on the store](impatient-restore-leaves-its-claim.md)
-- [Workers whose writes to the store hang stop pushes](hanging-puts-stop-pushes.md)
-- [A farm cannot move back to a location that was emptied](emptied-former-store-is-never-marked.md)
-- [`--denoise` delivers nothing while the store is down](denoise-waits-for-a-failing-store.md): `promises/denoise_waits_for_a_failing_store`
-- [One crash stranded an accepted frame if another disk was small](crash-strands-a-job-beside-a-small-disk.md)
-- [One unreadable index locked a restored farm](bad-index-locks-a-restored-farm.md)
-- [A repair filled a volume that workers share](repair-fills-shared-volume.md): `coordinator/repair_fills_a_shared_volume`
-- [Paused jobs kept the push that they waited for off the disks](paused-queue-refuses-its-scene.md): `coordinator/paused_queue_refuses_its_own_scene`
-- [Tries past their time kept a scene off the disks](old-tries-keep-scenes-off.md): `promises/old_tries_keep_scenes_off_the_disks`
-- [Jobs that fitted no worker were accepted, and held up others](jobs-that-fit-no-worker.md): `coordinator/refine_skips_the_memory_check`, `operator/oversized_shot_accepted_at_zero_workers`
-- [A drain took the only workers that a job fitted](drain-leaves-no-worker-for-a-job.md): `coordinator/drain_leaves_no_worker_for_a_job`
-- [Cancelled tries shut a farm with a store for good](cancelled-tries-shut-the-farm.md): `promises/cancelled_tries_shut_a_farm_with_a_store`
-- [A backlog kept its own scene off empty disks](backlog-keeps-its-scene-off.md): `promises/backlog_keeps_its_scene_off_the_disks`, `operator/queue_at_zero_workers_deadlocks`
-- [A frame that lacked texture pages stopped every other frame](parked-hits-stop-other-frames.md): `worker/parked_hits_stop_other_frames`
-- [After etcd has gone back in time, one dead rack of two stops the farm](one-rack-stops-a-recall.md)
+- [An abandoned push held up a drain](abandoned-push-blocks-drain.md)
+- [A backlog kept its own scene off empty disks](backlog-keeps-its-scene-off.md)
 - [A backup kept a full store full](backup-keeps-a-full-store-full.md)
-- [A large network took minutes to read](large-networks-read-slowly.md)
-- [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
-- [Some nests of native instances were read very slowly](particular-nests-read-slowly.md)
-- [A small home shed the same rays again and again](shedding-keeps-its-window.md)
-- [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
-- [An abandoned push held up a drain](abandoned-push-blocks-drain.md): `promises/abandoned-push-blocks-drain`
-- [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md): `client/busy-farm-starves-push`
+- [One unreadable index locked a restored farm](bad-index-locks-a-restored-farm.md)
+- [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md)
 - [A busy worker accepted connections more slowly than they came, and was put in quarantine](busy-worker-accepts-too-slowly.md)
+- [Cancelled tries shut a farm with a store for good](cancelled-tries-shut-the-farm.md)
+- [One crash stranded an accepted frame if another disk was small](crash-strands-a-job-beside-a-small-disk.md)
 - [A worker that reached nobody changed places with its peers for ever, and no job ended](cut-off-worker-changes-places-for-ever.md)
+- [A job whose damaged counts passed its order was traced for ever](damaged-counts-pass-the-order.md)
 - [With a dead name server, an election took a minute, or never ended](dead-name-server-stalls-elections.md)
-- [A bake task kept the compute threads from frames for minutes](endless-bake-task.md): `security/endless-bake-task`
-- [A job with very costly rays kept the compute threads, even after it was cancelled](endless-turn.md): `security/endless-turn`
-- [Ordinary use filled etcd, and nothing cleared its alarm](etcd-fills-up.md): `limits/new-worker-fills-etcd`, `coordinator/own-etcd-never-compacted`, `security/etcd-history`
+- [`--denoise` with many layers stands still on workers of 512 MB](denoise-stalls-with-many-layers.md)
+- [`--denoise` delivers nothing while the store is down](denoise-waits-for-a-failing-store.md)
+- [A drain took the only workers that a job fitted](drain-leaves-no-worker-for-a-job.md)
+- [A bake task kept the compute threads from frames for minutes](endless-bake-task.md)
+- [A job with very costly rays kept the compute threads, even after it was cancelled](endless-turn.md)
+- [Ordinary use filled etcd, and nothing cleared its alarm](etcd-fills-up.md)
+- [`farm up` waited a minute and failed, for want of `farm.json` or with a new `ca.pem`](farm-up-waits-in-vain.md)
 - [Repairs stood still for 20 s after both holders of a blob had gone](fetch-waits-for-lost-holders.md)
-- [Another farm's tile state with more samples stopped a job](foreign-state-past-end.md): `worker/foreign-state-past-end`
+- [Another farm's tile state with more samples stopped a job](foreign-state-past-end.md)
 - [A new etcd cluster did not form if one member was late, and another was killed before it had sealed its log](founder-killed-before-its-seal.md)
 - [A new etcd cluster never formed if its first member was killed as it started](founding-stops-after-a-kill.md)
 - [A new etcd cluster did not form if all its members were killed as they founded it](founding-stops-if-all-are-killed.md)
+- [Frames that waited for a failing store's texture pages held up those that needed none](frames-without-pages-hold-the-farm.md)
 - [A frozen warden kept its member from starting again](frozen-warden-keeps-ports.md)
-- [One disk that garbled its writes hung jobs and pushes](garbling-disk.md): `worker/garbling-disk`
+- [One disk that garbled its writes hung jobs and pushes](garbling-disk.md)
+- [`ferry generate` got nowhere beside any frame on workers of 128 MB](generate-starves-beside-frames.md)
+- [Workers whose writes to the store hang stop pushes](hanging-puts-stop-pushes.md)
 - [The hull of a forest, or of a dome of balls, stalled a bake](hull-of-a-crowd-takes-hours.md)
-- [A job with a Cryptomatte outgrew the disks](image-outgrows-disks.md): `worker/image-outgrows-disks`
+- [A job with a Cryptomatte outgrew the disks](image-outgrows-disks.md)
 - [Repairs of finished images filled every disk, and accepted jobs paused](image-repairs-fill-disks.md)
+- [A restore that exits 75 can leave its claim on the store](impatient-restore-leaves-its-claim.md)
 - [A job could get nowhere for ever, with no reason, and keep others out](job-gets-nowhere.md)
+- [An accepted job waited ten minutes behind images that were past their time](job-waits-for-booting-workers-room.md)
+- [Jobs that fitted no worker were accepted, and held up others](jobs-that-fit-no-worker.md)
 - [Healthy workers with a very large library went down and up, and pushes never ended](large-library-starves-heartbeats.md)
+- [A large network took minutes to read](large-networks-read-slowly.md)
 - [`ferry render` all but hung on a region whose masks were larger than `--memory`](large-region-read-for-every-ray.md)
 - [While losses were reported all the time, rays that were only late were traced again and again](late-rays-are-taken-for-lost.md)
-- [Long paths were taken for lost, and then slowed the recovery from a real loss](long-paths-are-taken-for-lost.md)
-- [One coordinator's bad `tokens` file shut out every client](leader-without-tokens.md): `coordinator/leader-without-tokens`
-- [A link that dropped large packets stalled frames and pushes](link-drops-large-packets.md): `promises/link-drops-large-packets`
+- [A leader that alone cannot reach the store keeps the lead](leader-without-the-store-keeps-the-lead.md)
+- [One coordinator's bad `tokens` file shut out every client](leader-without-tokens.md)
+- [A link that dropped large packets stalled frames and pushes](link-drops-large-packets.md)
+- [Save in `ferry live` hung while another program had a lock on the shot's folder](live-save-waits-for-a-locked-folder.md)
+- [`ferry live` kept the old picture if a sublayer was saved just after the root](live-stalls-after-two-saves.md)
 - [A drain never ended beside a scene whose index was lost](lost-index-blocks-drain.md)
 - [While a scene's index was lost, removed scenes were not collected](lost-index-stops-collection.md)
-- [An old image that had lost a tile was waited for for ever](lost-old-image-waited-for-ever.md): `operator/lost-old-image-waited-for-ever`
-- [A name that was not UTF-8 was asked for without end, and with a hung log stopped the API](name-not-utf8.md): `client/bad-name-retried-for-ever`, `coordinator/hung-log-stops-the-api`
+- [An old image that had lost a tile was waited for for ever](lost-old-image-waited-for-ever.md)
+- [Many workers on few cores traced the same pieces over and over](many-workers-repeat-their-work.md)
+- [Five nested instancers of minute copies take minutes to trace](minute-nests-never-end.md)
+- [A name that was not UTF-8 was asked for without end, and with a hung log stopped the API](name-not-utf8.md)
 - [Of two workers, the one whose link dropped large packets was kept, and no image could be fetched](narrow-link-keeps-the-wrong-worker.md)
-- [A scene of another version blocked pushes, even its own](old-scene-blocks-pushes.md): `coordinator/old-scene-blocks-pushes`, `operator/old-scene-blocks-its-rebake`
+- [Importing nested native instances never ended under a rig or a collection](nests-read-copy-by-copy.md)
+- [A scene of another version blocked pushes, even its own](old-scene-blocks-pushes.md)
 - [Superseded tile states filled slow disks, and an accepted job paused for good](old-tile-states-fill-disks.md)
-- [Large scene records made a whole plan too big to send](oversized-plan.md): `security/oversized-plan`
-- [A tile state over 1 MB was dropped, and traced again for ever](oversized-tile-state.md): `worker/oversized-tile-state`
-- [One cut link at a standby stopped every push](push-sticks-to-cut-gateway.md): `promises/push-sticks-to-cut-gateway`
+- [Tries past their time kept a scene off the disks](old-tries-keep-scenes-off.md)
+- [After etcd has gone back in time, one dead rack of two stops the farm](one-rack-stops-a-recall.md)
+- [Large scene records made a whole plan too big to send](oversized-plan.md)
+- [A tile state over 1 MB was dropped, and traced again for ever](oversized-tile-state.md)
+- [A frame that lacked texture pages stopped every other frame](parked-hits-stop-other-frames.md)
+- [Paused jobs kept the push that they waited for off the disks](paused-queue-refuses-its-scene.md)
+- [A paused frame's tiles on a small disk stopped another frame](paused-tiles-strand-another-job.md)
+- [Two programs that poll for backups starve each other](polled-backups-starve-each-other.md)
+- [A collection's predicate over nested instances can take hours to read](predicate-reads-for-hours.md)
+- [One cut link at a standby stopped every push](push-sticks-to-cut-gateway.md)
+- [Python waited for ever for a job's printed number, and refused farms that `ferry` takes](python-refuses-what-ferry-takes.md)
 - [Workers that all could not reach each other took turns in quarantine for ever](quarantine-goes-round-for-ever.md)
 - [The worker that is taken out for a broken link may have a blob's last copy](quarantine-hides-last-copy.md)
 - [The end of a broken link that stayed up could be the one that the farm could not work with](quarantine-keeps-the-wrong-end.md)
+- [While the store is down, a new leader takes no `refine`](refine-waits-for-a-failing-store.md)
 - [A refinement waited for a state that the job it refines no longer had](refinement-waits-for-a-lost-state.md)
+- [Backups that come more often than `keep-images` stop all expiry](regular-backups-stop-expiry.md)
+- [A folder store that hung for over six minutes stays dead after it is mounted again](remounted-store-stays-dead.md)
+- [A repair filled a volume that workers share](repair-fills-shared-volume.md)
 - [A push crawled after a coordinator's machine had lost power](replies-lost-after-a-power-loss.md)
-- [On a slow shared disk, half of a big farm was taken for hung, again and again](resting-disks-make-others-hang.md): `scale/thousand-workers-no-leader`
-- [Pushes and uploads took the disk that accepted jobs needed](room-of-accepted-jobs.md): `coordinator/push-takes-accepted-jobs-room`, `security/uploads-fill-disks`
+- [Frames went on resting in an outage, though the workers with their pages were back](rest-outlasts-the-pages-return.md)
+- [A leader that keeps restarting keeps the lead](restarting-leader-keeps-the-lead.md)
+- [On a slow shared disk, half of a big farm was taken for hung, again and again](resting-disks-make-others-hang.md)
+- [Pushes and uploads took the disk that accepted jobs needed](room-of-accepted-jobs.md)
 - [A push or a job was refused for room that the farm could have made](room-that-never-came.md)
-- [1,024 animated frames closed the farm to new scenes for good](scene-limit-never-frees.md): `coordinator/scene-limit-never-frees`, `client/sequence-fills-farm`
+- [One stray object with an odd key stops all collection in an S3 store](s3-odd-key-stops-collection.md)
+- [1,024 animated frames closed the farm to new scenes for good](scene-limit-never-frees.md)
+- [A stored scene's second copy took the room of its only job](second-copy-takes-the-only-jobs-room.md)
+- [A small home shed the same rays again and again](shedding-keeps-its-window.md)
 - [A finished tile was not copied while its first keeper was blamed for a stall](shunned-keeper-hides-its-tile.md)
+- [Clocks that are 20 minutes off shut a farm with an S3 store](skewed-clock-shuts-an-s3-store.md)
 - [Many skies were repaired into the same free room, and filled the disks](sky-repairs-share-their-room.md)
 - [The web page never got a picture or a download from very slow disks](slow-disks-stop-the-page.md)
 - [A finished image could not be fetched from slow disks](slow-disks-withhold-image.md)
-- [When etcd was slow or the records were large, no leader lasted](slow-etcd-deposes-leaders.md): `scale/thousand-workers-no-leader`, `coordinator/big-records-stop-elections`
-- [A slow etcd or a busy coordinator locked the clients out](slow-etcd-locks-out-clients.md): `known/slow-etcd-wait`, `limits/one-slow-etcd-disk`, `promises/many-verifies-collapse`
-- [Slow name lookups kept a farm from coming together](slow-name-lookups.md): `worker/slow-name-lookups`
+- [When etcd was slow or the records were large, no leader lasted](slow-etcd-deposes-leaders.md)
+- [A slow etcd or a busy coordinator locked the clients out](slow-etcd-locks-out-clients.md)
+- [Slow name lookups kept a farm from coming together](slow-name-lookups.md)
 - [A link broke although its peer was reading steadily](slow-reader-breaks-its-link.md)
+- [A slow unit was thrown away when it was nearly done](slow-unit-is-thrown-away.md)
 - [A frame whose units were slow had them thrown away again and again](slow-units-thrown-away.md)
 - [No leader was elected while etcd read promptly and wrote slowly](slow-writes-prompt-reads.md)
+- [One small disk kept a stored scene off all the disks](small-disk-keeps-a-stored-scene-away.md)
+- [A small newcomer stranded a queued frame](small-newcomer-strands-a-queued-frame.md)
 - [Workers that were short of CPU time went down and came up for ever, and nothing was finished](starved-workers-flap.md)
-- [After etcd went back in time, the workers ignored the new leader](term-used-twice.md): `coordinator/restored-etcd-reuses-term`
+- [After etcd went back in time, the workers ignored the new leader](term-used-twice.md)
 - [A thousand workers on 32 cores lost their rays for want of texture pages, and got nowhere](thousand-workers-lose-their-pages.md)
+- [Two workers that cannot reach the store stop pushes](two-workers-without-the-store-stop-pushes.md)
+- [A move of the store stayed made after its coordinator had been corrected](undone-move-stays-made.md)
+- [A leader that only the clients cannot reach keeps the lead](unreachable-leader-keeps-the-lead.md)
 - [The upgrade from 50a9a74 left the farm with no leader](upgrade-leaves-no-leader.md)
-- [After a new build, a farm with an unfinished job could not start](upgrade-strands-local-farm.md): `operator/upgrade-strands-local-farm`
+- [After a new build, a farm with an unfinished job could not start](upgrade-strands-local-farm.md)
+- [An upgrade onto new workers left a job paused for a day](upgrade-with-new-workers-strands-a-job.md)
+- [A farm that d44ac740 restored takes no order if it is upgraded while its store is down](upgraded-restored-farm-needs-its-store.md)
 - [`ferry verify` was silent for minutes while a region had no copy](verify-outlasts-patience.md)
-- [A worker that came back under another number, or to another farm, stopped jobs for good](worker-with-a-new-identity.md): `worker/renumbered-worker`, `known/forgotten-worker-returns`, `worker/leftover-worker`
-- [A wrong size in a submit stalled the farm, or killed workers](wrong-blob-size.md): `coordinator/wrong-image-size-stalls-farm`, `security/wrong-size`
+- [A worker that came back under another number, or to another farm, stopped jobs for good](worker-with-a-new-identity.md)
+- [One worker that reaches no gateway stalls all pushes](worker-without-gateway-stalls-pushes.md)
+- [A wrong size in a submit stalled the farm, or killed workers](wrong-blob-size.md)
+- [`timeCodesPerSecond = 0` spins for ever](zero-time-codes-a-second-hangs.md)
 
 ## Fixed: other broken promises
 
-- [The manual's last resort failed where etcd had a volume of its own](last-resort-needs-a-new-folder.md)
-- [A backup's hard link stopped a sequence](backup-link-stops-a-sequence.md)
 - [A coordinator that had once had the new location moved the farm back](abandoned-move-lets-a-standby-move-back.md)
-- [A glTF animation that was left out was refused as `motion`](unplayed-gltf-animation-is-refused.md)
-- [A light that is stretched at some frames cannot be moved by a shot](stretched-light-changes-its-type.md)
-- [A farm that had been replaced finished a backup that it had refused](replaced-farm-finishes-a-backup.md)
-- [A command waits 28 s longer than its `--patience`](patience-takes-28-s-more.md)
-- [A reference to a MaterialX file by a variable expression was an error](materialx-by-an-expression.md)
-- [`ferry live` could not save a shot whose folder had been deleted](live-cannot-save-into-a-deleted-folder.md)
-- [`ferry render` passes its `--memory` for lights, a sky or the denoiser, and refuses some frames that fit](lights-and-denoiser-pass-memory.md)
-- [A name such as `/forest[7]` is refused at frames whose primvars do not set it apart](later-groups-of-instances-stop-a-sequence.md)
-- [Some harmless attributes of other renderers were refused](labels-for-renderers-are-refused.md)
-- [An OpenVDB file with no grids stopped a sequence](grid-file-with-no-grids.md)
-- [Going back to d44ac740 fails an accepted job whose shot has a newer key](going-back-fails-a-job-with-new-keys.md)
-- [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
-- [Paths with backslashes were called missing](backslashes-are-called-missing.md)
-- [Four tests of `ferry live` could fail on a busy machine](tests-double-click-depends-on-timing.md)
-- [A slow store let a replaced farm take an order](slow-store-lets-a-replaced-farm-take-an-order.md)
-- [A push straight after `restore` exited 75](restore-returns-before-its-workers.md)
-- [`farm up` failed after a secure farm's secrets were renewed or deleted](renewed-secrets-stop-a-local-farm.md)
-- [The page dropped one of some quick clicks on two jobs](page-drops-a-click-between-two-jobs.md)
-- [The `--memory` that a refusal of `ferry render` named was refused again, or passed](named-memory-is-not-enough.md)
-- [A name such as `/forest[7]` stopped a sequence at the frame that hid it](hidden-groups-of-instances-stop-a-sequence.md)
-- [A stage was refused for the shutter of its default camera](default-cameras-shutter-is-refused.md)
-- [A worker that slowed down kept a weight between its two speeds](weight-keeps-a-mixed-measurement.md)
-- [`ferry render` passes `--memory` with a volume that is larger than that](volume-passes-memory.md): `known/volume_passes_memory`
-- [One small disk made a full farm refuse a push for good](small-disk-makes-a-full-farm-exit-2.md)
-- [Some names stopped a sequence at the frame that hid them](roster-lacks-some-names.md)
-- [A list of frames with many repeated ranges was read slowly](repeated-frames-parse-slowly.md)
-- [A push can be refused for one nearly full disk](push-is-dealt-to-a-nearly-full-disk.md)
-- [A print with a crop was refused at a smaller resolution](print-with-a-crop-cannot-shrink.md)
-- [The page shows a value under the pointer with too few digits](page-rounds-values-coarsely.md)
-- [The page loses its layer, zoom, exposure and search when the leader changes](page-loses-its-view-to-a-new-leader.md)
-- [The page drops a Pause or a Download that is clicked just after the leader dies](page-drops-clicks-as-the-leader-dies.md)
-- [The page's download of a job that was submitted with `--denoise` lacks that layer](page-download-lacks-the-denoised-layer.md)
-- [The page cannot download a 4K frame with all the layers of its light groups](page-cannot-download-a-full-4k-frame.md)
-- [Five slips in the keys and notices of `ferry live`](live-keys-and-notices-slip.md)
-- [In `ferry live`, a solo is hidden once Find is cleared](live-hides-a-solo.md)
-- [In `ferry live`, a double click does not reset a blocker's or a door's slider](live-does-not-reset-blockers.md)
-- [In `ferry live`, the last emitter of a group that has a gain cannot be given another group](live-cannot-regroup-a-last-emitter.md)
-- [A bake with the least `--memory` was refused half-way](least-memory-cannot-sort.md)
-- [A frame was rendered though its folder did not exist](later-frames-folder-is-not-checked.md)
-- [`ferry render` passes a `--memory` that has no room for the image, and says nothing](large-frame-passes-memory.md): `known/large_frame_passes_memory`
-- [The lights of instances change their name when the first instance is hidden](instanced-lights-change-their-name.md)
-- [Stored images that clients asked for never made way on the disks](images-in-use-never-make-way.md)
-- [A hot region with a large cut-out is never copied](hot-cut-outs-get-no-copy.md): `worker/hot_cut_outs_get_no_copy`
-- [Payloads that only other frames show are walked at every frame](hidden-payloads-slow-the-reading.md): `break-pictures/hidden_payloads_slow_the_reading`
-- [The default lights stayed on with no warning beside a shot's own](default-lights-stay-in-silence.md)
-- [A damaged ray could fail its job as a damaged scene](deep-errand-fails-job.md)
-- [A cramped farm leaves a few regions on one copy](cramped-farm-leaves-regions-on-one-copy.md)
-- [Backups that two farms have given one name cannot be restored](backups-of-one-name-cannot-be-restored.md)
-- [Displaced points that swell were refused as geometry](swelling-points-refused.md): `blur/displaced_points_that_swell_are_refused`
-- [Two sound volumes were refused](sound-fields-refused.md)
-- [Files were refused for what changes no pixel](right-pictures-are-refused.md): `break-pictures/right_pictures_are_refused`
-- [The page cache decided whether a bake fitted a small `--memory`](page-cache-decides-a-bake.md)
-- [A deforming mesh light of 45,000 triangles was refused](deforming-light-refused-for-size.md): `blur/deforming_glow_is_refused_for_its_size`
-- [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md): `break-pictures/blinking_gltf_node_stops_a_sequence`
-- [With `--copies 3`, a frame could exit 75 for good](third-copy-refuses-a-frame-for-good.md)
-- [While the store is down, the next try cancels a frame that was delivered](supersede-cancels-a-delivered-frame.md): `promises/supersede_cancels_a_delivered_frame`
-- [Two racks that cannot reach each other swap the lead for as long as that lasts](split-racks-swap-the-lead-for-ever.md): `promises/split_racks_swap_the_lead_for_ever`
-- [A farm that was short of room forgot shares and priorities](shrunken-farm-forgets-shares.md)
-- [A single 503 or 500 from S3 fails `backup`, `backup --list` and `restore`](s3-one-slowdown-fails-backup.md): `specs/s3-one-slowdown-fails-backup`
-- [A bucket with Object Lock takes nothing, and the reason is hidden](s3-object-lock-unexplained.md): `specs/s3-object-lock-unexplained`
-- [Repairs filled a newcomer's disk](repairs-fill-a-newcomers-disk.md)
-- [With no worker up, a removed scene never leaves the store](removed-scene-stays-at-zero-workers.md): `promises/removed_scene_stays_at_zero_workers`
-- [One artist's paused frames shut an idle farm](paused-frames-shut-an-idle-farm.md)
-- [An artist's only job could not be superseded](only-try-cannot-be-superseded.md)
-- [Frames below zero are refused, with a message that names nothing](negative-frames-refused.md): `public/negative_frames_refused`
-- [An asset with a .mtlx sublayer cannot be referred to](materialx-sublayer-of-asset-refused.md): `public/materialx_sublayer_of_asset_refused`
-- [A .mtlx file's images are not looked for on the search path](materialx-image-on-search-path-missing.md): `public/materialx_image_on_search_path_missing`
-- [Tokens in a .mtlx file's names are not replaced](materialx-file-tokens-called-missing.md): `public/materialx_file_tokens_called_missing`
-- [A holdout or a link stops a sequence where its object is hidden](leaving-object-stops-sequence.md): `user/leaving_object_stops_sequence`
-- [A scene's index was stored past a disk's reserve](index-is-stored-past-the-reserve.md)
-- [Each job leaves an empty folder in a folder store for good](image-folders-never-leave-the-store.md): `operator/image_folders_never_leave_the_store`
-- [A hidden prim's reference to a prim that is gone is an error](hidden-dangling-reference-refused.md): `public/hidden_dangling_reference_refused`
-- [An emptied failure domain still counted as full](emptied-domain-still-counts-as-full.md)
-- [`farm down` left a node whose log was beside a client's farm.json](down-spares-a-restarted-node.md)
-- [`dailies.py --spp 4` fails](dailies-key-collides.md): `user/dailies_key_collides`
-- [A worker whose link crawls slows every frame](crawling-worker-slows-every-frame.md)
-- [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
-- [A blocker that a light names twice is refused](blocker-named-twice-refused.md): `public/blocker_named_twice_refused`
-- [`--frames` of a bake is refused even where its pose is the one that is meant](baked-frame-is-refused.md): `break-shots/right_frames_are_refused`
-- [`ferry live` can write every light of the scene into the shot file](live-saves-every-light.md)
-- [`ferry live` refuses to save a shot file that was broken and then deleted](live-refuses-to-save-a-deleted-file.md)
-- [A backup that was removed or refused comes back, and restores without its scenes](discarded-backup-comes-back.md)
-- [A source that could not be pushed blocked Save](unpushed-source-blocks-save.md): `break-shots/live_drops_a_source_saved_in_an_outage`
-- [A second sun broke a shot that `ferry live` had saved](second-sun-breaks-a-shot.md): `break-shots/second_sun_breaks_a_saved_shot`
-- [A print was refused if an object or a material was named `keys`](print-of-keys-is-refused.md): `break-shots/print_of_a_piano_is_refused`
-- [Two frames took the whole farm](two-frames-take-the-farm.md): `coordinator/two_frames_take_the_whole_farm`
-- [Scenes' skies filled a small disk](skies-fill-a-small-disk.md): `coordinator/skies_fill_a_small_disk`
-- [A worker that returned with a smaller disk was filled](replaced-disk-is-filled.md): `coordinator/replaced_disk_is_filled`
-- [With a store, one artist took all the room for tiles](one-artist-fills-a-farm-with-a-store.md): `promises/one_artist_fills_a_farm_with_a_store`
-- [Accepted frames filled the smaller disks](images-fill-small-disks.md): `coordinator/images_fill_small_disks`
-- [Delivered frames filled the queue while the store was down](delivered-frames-fill-the-queue.md): `promises/delivered_frames_fill_the_queue`
-- [Two types were both `ferry::Rank`](two-types-named-rank.md)
-- [A new leader gave a worker's name to its twin](twin-takes-a-name-at-an-election.md)
-- [Large shots took more memory than was set aside](shots-take-more-than-is-set-aside.md)
-- [With rotating backups, nothing ever left the store](rotated-backups-keep-everything.md): `operator/rotated_backups_keep_everything`
-- [A restored farm never forgets a dead worker](restored-farm-forgets-no-worker.md): `test-operator/restored_farm_forgets_no_worker`
-- [A farm that moves to a mirror on which a restore was rehearsed takes itself for replaced](rehearsal-poisons-the-mirror.md): `test-operator/drill_claim_poisons_the_copy`
-- [With a full store, `restore` exits 75 and later replaces a farm that runs](refused-restore-goes-on.md): `durability/full_store_lets_restore_replace_a_live_farm`
-- [Going back to 289be607 loses a farm's scenes and images once it has used a store](going-back-with-a-store.md): `operator/going_back_with_a_store`
-- [The manual's renewal of the certificate stopped coordinators that have `--etcd-user`](renewal-stops-etcd-user.md): `operator/renewal_stops_coordinators_with_etcd_user`
-- [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
-- [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
-- [Hundreds of workers could swamp a small store](workers-swamp-a-small-store.md)
-- [A first pass's senders could swamp a busy receiver](first-pass-swamps-a-receiver.md)
-- [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)
-- [The pages said nothing when something was amiss](pages-say-nothing.md)
 - [A USD material that absorbs could not be named by its path](absorbing-glass-cannot-be-named.md)
+- [Paths with backslashes were called missing](backslashes-are-called-missing.md)
+- [A backup's hard link stopped a sequence](backup-link-stops-a-sequence.md)
+- [Backups that two farms have given one name cannot be restored](backups-of-one-name-cannot-be-restored.md)
 - [Bad input that only a worker found gave exit 1](bad-input-exits-1-on-a-farm.md)
 - [A bad upload was answered as a fault of the farm](bad-upload-blames-the-farm.md)
 - [A bake did not bound its tables, or a glTF file's JSON](bake-tables-unbounded.md)
+- [`--frames` of a bake is refused even where its pose is the one that is meant](baked-frame-is-refused.md)
+- [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
+- [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
+- [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
+- [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
 - [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [A count fell after etcd had gone back to before a worker joined](count-falls-for-a-forgotten-worker.md)
+- [A cramped farm left a few regions on one copy](cramped-farm-leaves-regions-on-one-copy.md)
 - [A worker in a crash loop made frames ten times slower](crash-loop-slows-frames.md)
+- [A worker whose link crawls slows every frame](crawling-worker-slows-every-frame.md)
 - [An EXR that was cropped to a few texels was refused as cut short](cropped-exr-refused.md)
 - [A standby that was cut off from etcd served a revoked token for ever](cut-standby-takes-revoked-token.md)
+- [`dailies.py --spp 4` fails](dailies-key-collides.md)
 - [Damage that was found during a scrub did not have the disk verified again](damage-in-mid-scrub.md)
+- [A damaged page in the store could stop a job for good](damaged-page-beside-a-sound-one.md)
 - [One damaged ray could fail its job as too bright](damaged-ray-fails-job.md)
+- [A damaged ray could fail its job as a damaged scene](deep-errand-fails-job.md)
+- [A shot could ask for more bounces in hair and volumes than credit allows](deep-limits-unchecked.md)
+- [A stage was refused for the shutter of its default camera](default-cameras-shutter-is-refused.md)
+- [The default lights stayed on with no warning beside a shot's own](default-lights-stay-in-silence.md)
+- [A deforming mesh light of 45,000 triangles was refused](deforming-light-refused-for-size.md)
+- [Delivered frames filled the queue while the store was down](delivered-frames-fill-the-queue.md)
+- [A backup that was removed or refused comes back, and restores without its scenes](discarded-backup-comes-back.md)
 - [The doctor said that a coordinator of an earlier version had another key](doctor-blames-old-coordinators-key.md)
 - [The doctor blamed a coordinator whose `tokens` were being copied](doctor-during-copy-of-tokens.md)
 - [The doctor passed farms that did not work](doctor-passes-broken-farm.md)
-- [The doctor passed while an etcd member was dead](doctor-passes-dead-member.md): `operator/doctor-passes-dead-member`
+- [The doctor passed while an etcd member was dead](doctor-passes-dead-member.md)
 - [The doctor passed a farm that answered no command](doctor-passes-stopped-farm.md)
-- [A Draco header of a few bytes took gigabytes](draco-header-eats-memory.md): `import/draco-header-eats-memory`
+- [`farm down` left a node whose log was beside a client's farm.json](down-spares-a-restarted-node.md)
+- [A Draco header of a few bytes took gigabytes](draco-header-eats-memory.md)
 - [A worker was called drained though its failing disk had the last copy of a cancelled job's tile](drain-leaves-a-cancelled-tile.md)
-- [A worker was called drained while others lacked its blobs](drained-too-soon.md): `coordinator/drained-too-soon-after-restart`, `known/drained-too-soon`
+- [A worker was called drained while others lacked its blobs](drained-too-soon.md)
 - [A drained worker went back to draining again and again](drained-worker-flips.md)
-- [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md): `known/drained-worker-stops-collection`
+- [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md)
+- [An emptied failure domain still counted as full](emptied-domain-still-counts-as-full.md)
+- [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)
 - [`ferry explain` blames regions and memory for a bad network](explain-names-the-wrong-limit.md)
 - [A studio's type that falls back to a USD shape was refused](fallback-shape-refused.md)
 - [`info` and `render` did not take a scene that a farm holds](farm-scene-not-readable.md)
+- [A first pass's senders could swamp a busy receiver](first-pass-swamps-a-receiver.md)
 - [The history checker called every worker absent, now and then](flaky-audit.md)
 - [Tests of real farms could fail by chance, in several small ways](flaky-farm-tests.md)
-- [The test of a full farm failed now and then](flaky-full-farm-test.md): `known/flaky-full-farm-test`
+- [The test of a full farm failed now and then](flaky-full-farm-test.md)
 - [The test of the last resort failed now and then](flaky-last-resort.md)
-- [The test of a resumed push failed now and then](flaky-push-test.md): `known/flaky-push-test`
+- [The test of a resumed push failed now and then](flaky-push-test.md)
 - [The test of a harbor that is generated again failed now and then](flaky-regeneration-test.md)
 - [A node that a test restarted could find its port in use](flaky-restarts.md)
 - [The test of a replaced sky failed now and then](flaky-sky-test.md)
-- [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
 - [A job that came first in line had no room at a small keeper](flood-gets-too-far-ahead.md)
-- [A damaged page in the store could stop a job for good](damaged-page-beside-a-sound-one.md)
+- [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
 - [After a worker had frozen a few times, every later loss stopped the frame for half a minute](frozen-worker-teaches-patience.md)
 - [A scene on two full disks was said to have one copy](full-disks-are-called-one-copy.md)
-- [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md): `limits/full-etcd-disk-never-returns`
+- [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md)
 - [A full farm deleted the scenes that a restored etcd had forgotten](full-farm-drops-forgotten-scenes.md)
+- [Going back to d44ac740 fails an accepted job whose shot has a newer key](going-back-fails-a-job-with-new-keys.md)
+- [Going back to 289be607 loses a farm's scenes and images once it has used a store](going-back-with-a-store.md)
 - [A repeated goodbye brought back a worker that had just been forgotten](goodbye-undoes-forget.md)
-- [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md): `render/holdout-misses-area-lights`
+- [An OpenVDB file with no grids stopped a sequence](grid-file-with-no-grids.md)
+- [A hidden prim's reference to a prim that is gone is an error](hidden-dangling-reference-refused.md)
+- [A name such as `/forest[7]` stopped a sequence at the frame that hid it](hidden-groups-of-instances-stop-a-sequence.md)
+- [Payloads that only other frames show are walked at every frame](hidden-payloads-slow-the-reading.md)
+- [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md)
+- [A hot region with a large cut-out is never copied](hot-cut-outs-get-no-copy.md)
+- [Each job leaves an empty folder in a folder store for good](image-folders-never-leave-the-store.md)
+- [Accepted frames filled the smaller disks](images-fill-small-disks.md)
+- [Stored images that clients asked for never made way on the disks](images-in-use-never-make-way.md)
 - [A source with very many materials or meshes took a bake past `--memory`](importers-tables-exceed-memory.md)
+- [A scene's index was stored past a disk's reserve](index-is-stored-past-the-reserve.md)
 - [Installing the package broke running commands, and an etcd member that was waiting](install-breaks-running-programs.md)
-- [A large point instancer took twice `--memory`](instancer-exceeds-memory.md): `import/instancer-exceeds-memory`
+- [The lights of instances change their name when the first instance is hidden](instanced-lights-change-their-name.md)
+- [A large point instancer took twice `--memory`](instancer-exceeds-memory.md)
 - [Of several stuck jobs, only the first said why](job-behind-a-stall-has-no-reason.md)
 - [Keys that the guide allows stopped a sequence after its first frame](keys-refused-in-mid-sequence.md)
+- [Some harmless attributes of other renderers were refused](labels-for-renderers-are-refused.md)
+- [`ferry render` passes a `--memory` that has no room for the image, and says nothing](large-frame-passes-memory.md)
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
 - [A large order on one simulated worker of 1.2 MB can miss the simulator's bound on time](large-orders-miss-the-time-bound.md)
+- [The manual's last resort failed where etcd had a volume of its own](last-resort-needs-a-new-folder.md)
+- [A frame was rendered though its folder did not exist](later-frames-folder-is-not-checked.md)
+- [A name such as `/forest[7]` is refused at frames whose primvars do not set it apart](later-groups-of-instances-stop-a-sequence.md)
+- [A bake with the least `--memory` was refused half-way](least-memory-cannot-sort.md)
+- [A holdout or a link stops a sequence where its object is hidden](leaving-object-stops-sequence.md)
+- [`ferry render` passes its `--memory` for lights, a sky or the denoiser, and refuses some frames that fit](lights-and-denoiser-pass-memory.md)
 - [Links kept packets of 2 KB and small windows](links-keep-small-packets.md)
-- [A push was refused room that its packed regions did not need](packed-scenes-refused-early.md)
-- [One congested machine set the pace of the whole farm](one-congested-machine-paces-the-farm.md)
+- [In `ferry live`, the last emitter of a group that has a gain cannot be given another group](live-cannot-regroup-a-last-emitter.md)
+- [`ferry live` could not save a shot whose folder had been deleted](live-cannot-save-into-a-deleted-folder.md)
+- [In `ferry live`, a double click does not reset a blocker's or a door's slider](live-does-not-reset-blockers.md)
 - [`ferry live` never got its picture after five minutes asleep or cut off](live-gives-up-after-sleep.md)
+- [In `ferry live`, a solo is hidden once Find is cleared](live-hides-a-solo.md)
+- [Five slips in the keys and notices of `ferry live`](live-keys-and-notices-slip.md)
 - [`ferry live` left its job running if it ended during an election](live-leaves-its-job.md)
+- [`ferry live` refuses to save a shot file that was broken and then deleted](live-refuses-to-save-a-deleted-file.md)
+- [`ferry live` can write every light of the scene into the shot file](live-saves-every-light.md)
 - [An output with a very long name could not be written](long-output-name.md)
-- [After a restart, `status` called sound regions lost](lost-after-restart.md): `promises/lost-after-restart`
+- [Long paths were taken for lost, and then slowed the recovery from a real loss](long-paths-are-taken-for-lost.md)
+- [After a restart, `status` called sound regions lost](lost-after-restart.md)
 - [One lost answer held a command for 40 s, whatever its patience](lost-answer-outlasts-patience.md)
 - [A scene that had lost regions could not be baked again on disks that had room for it](lost-scene-needs-its-room-twice.md)
 - [Many threads took `ferry render` past a small `--memory`](many-threads-pass-memory.md)
+- [A reference to a MaterialX file by a variable expression was an error](materialx-by-an-expression.md)
+- [Tokens in a .mtlx file's names are not replaced](materialx-file-tokens-called-missing.md)
+- [A .mtlx file's images are not looked for on the search path](materialx-image-on-search-path-missing.md)
+- [An asset with a .mtlx sublayer cannot be referred to](materialx-sublayer-of-asset-refused.md)
 - [A .mtlx file with a UDIM set that MaterialX had written was refused](mtlx-with-udim-refused.md)
+- [The `--memory` that a refusal of `ferry render` named was refused again, or passed](named-memory-is-not-enough.md)
+- [Frames below zero are refused, with a message that names nothing](negative-frames-refused.md)
 - [In mid-upgrade, a sound source was refused as damaged, and nothing named the versions](new-client-blames-sound-source.md)
 - [A stranger's noise was taken for lost rays](noise-is-taken-for-a-loss.md)
 - [Requests, tile states and job records carried no version](nothing-carried-a-version.md)
+- [With a store, one artist took all the room for tiles](one-artist-fills-a-farm-with-a-store.md)
 - [One artist's large shots take all of their room in etcd](one-artist-fills-etcd-with-shots.md)
+- [One congested machine set the pace of the whole farm](one-congested-machine-paces-the-farm.md)
 - [One very large frame took small workers past their cap](one-frame-passes-the-limit-of-tiles.md)
 - [One minute mesh made a prototype of every other](one-speck-anchors-every-mesh.md)
+- [An artist's only job could not be superseded](only-try-cannot-be-superseded.md)
 - [A farm on a studio's own etcd, or on Slurm's named nodes, never starts](own-etcd-never-leads.md)
+- [A push was refused room that its packed regions did not need](packed-scenes-refused-early.md)
+- [The page cache decided whether a bake fitted a small `--memory`](page-cache-decides-a-bake.md)
+- [The page cannot download a 4K frame with all the layers of its light groups](page-cannot-download-a-full-4k-frame.md)
+- [The page's download of a job that was submitted with `--denoise` lacks that layer](page-download-lacks-the-denoised-layer.md)
+- [The page dropped one of some quick clicks on two jobs](page-drops-a-click-between-two-jobs.md)
+- [The page drops a Pause or a Download that is clicked just after the leader dies](page-drops-clicks-as-the-leader-dies.md)
+- [The page loses its layer, zoom, exposure and search when the leader changes](page-loses-its-view-to-a-new-leader.md)
+- [The page shows a value under the pointer with too few digits](page-rounds-values-coarsely.md)
+- [The pages said nothing when something was amiss](pages-say-nothing.md)
 - [A deep stack of panes took a worker over its memory cap](panes-swell-a-turn.md)
-- [A shot could ask for more bounces in hair and volumes than credit allows](deep-limits-unchecked.md)
+- [Some nests of native instances were read very slowly](particular-nests-read-slowly.md)
+- [A command waits 28 s longer than its `--patience`](patience-takes-28-s-more.md)
+- [One artist's paused frames shut an idle farm](paused-frames-shut-an-idle-farm.md)
 - [A job that was paused by request did not say that its regions were lost](paused-job-hides-a-loss.md)
 - [pbrt's portal was ignored with no warning](pbrt-portal-ignored-in-silence.md)
-- [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md): `render/probe-misses-features`
+- [A print was refused if an object or a material was named `keys`](print-of-keys-is-refused.md)
+- [A print with a crop was refused at a smaller resolution](print-with-a-crop-cannot-shrink.md)
+- [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md)
+- [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
+- [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
+- [A push can be refused for one nearly full disk](push-is-dealt-to-a-nearly-full-disk.md)
 - [One cut-off worker had a sound one quarantined too, and a job paused](quarantine-counts-drained-workers.md)
+- [A quick restart has the worker's regions copied](quick-restart-copies-regions.md)
 - [A simulated worker of 512 KB had 1% more rays waiting than its budget](rays-pass-their-budget.md)
 - [A script with request keys could not be run again once its draft had expired](refinement-key-outlives-draft.md)
+- [With a full store, `restore` exits 75 and later replaces a farm that runs](refused-restore-goes-on.md)
+- [A farm that moves to a mirror on which a restore was rehearsed takes itself for replaced](rehearsal-poisons-the-mirror.md)
 - [An artist's `ferry remove` by a short name could exit 2 for a scene that was hers](removal-by-short-name.md)
+- [With no worker up, a removed scene never leaves the store](removed-scene-stays-at-zero-workers.md)
+- [The manual's renewal of the certificate stopped coordinators that have `--etcd-user`](renewal-stops-etcd-user.md)
+- [`farm up` failed after a secure farm's secrets were renewed or deleted](renewed-secrets-stop-a-local-farm.md)
+- [Repairs filled a newcomer's disk](repairs-fill-a-newcomers-disk.md)
 - [Repairs took every region to be of the average size](repairs-go-by-the-average-region.md)
-- [A push of a known scene succeeded with blobs on one disk](repeated-push-one-copy.md): `client/repeated-push-one-copy`
-- [A retry could not find its job once the scene was removed](retry-after-removal.md): `promises/retry-after-removal`
+- [A list of frames with many repeated ranges was read slowly](repeated-frames-parse-slowly.md)
+- [A push of a known scene succeeded with blobs on one disk](repeated-push-one-copy.md)
+- [A worker that returned with a smaller disk was filled](replaced-disk-is-filled.md)
+- [A farm that had been replaced finished a backup that it had refused](replaced-farm-finishes-a-backup.md)
+- [The first restart after a push moves regions](restart-copies-regions.md)
+- [A push straight after `restore` exited 75](restore-returns-before-its-workers.md)
+- [A restored farm never forgets a dead worker](restored-farm-forgets-no-worker.md)
+- [With no bounces, a farm refused shadow rays that went through panes](retraced-ray-refused-at-no-bounces.md)
+- [A retry could not find its job once the scene was removed](retry-after-removal.md)
 - [Regions were still called lost minutes after a forgotten worker had brought them back](returned-regions-still-called-lost.md)
+- [Files were refused for what changes no pixel](right-pictures-are-refused.md)
 - [Scenes that take turns on tiny workers waste enough work to miss the simulator's bound on time](rival-scenes-waste-work.md)
+- [Some names stopped a sequence at the frame that hid them](roster-lacks-some-names.md)
+- [With rotating backups, nothing ever left the store](rotated-backups-keep-everything.md)
+- [A bucket with Object Lock takes nothing, and the reason is hidden](s3-object-lock-unexplained.md)
+- [A single 503 or 500 from S3 fails `backup`, `backup --list` and `restore`](s3-one-slowdown-fails-backup.md)
 - [`./run sanitize all` failed for reasons of the tests' own](sanitize-all-never-finished.md)
-- [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md): `known/sanitize-all-fails`
-- [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md): `import/scene-id-depends-on-folder`
+- [Two tests held a sanitized build to a worker's memory cap](sanitized-build-held-to-the-cap.md)
+- [A scene's id depended on its stage's folder](scene-id-depends-on-folder.md)
+- [A second sun broke a shot that `ferry live` had saved](second-sun-breaks-a-shot.md)
 - [`submit --frames` refused a folder that had been baked again](sequence-of-a-folder-refused.md)
 - [Workers that shared a volume refused an artist's large texture](shared-volume-refuses-a-texture.md)
 - [A copy of an image that was cut short on a disk had a sound submit refused for good](short-copy-refuses-submit.md)
+- [Large shots took more memory than was set aside](shots-take-more-than-is-set-aside.md)
+- [A farm that was short of room forgot shares and priorities](shrunken-farm-forgets-shares.md)
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
+- [Scenes' skies filled a small disk](skies-fill-a-small-disk.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
+- [A slow store let a replaced farm take an order](slow-store-lets-a-replaced-farm-take-an-order.md)
+- [One small disk made a full farm refuse a push for good](small-disk-makes-a-full-farm-exit-2.md)
+- [Two sound volumes were refused](sound-fields-refused.md)
 - [A shot with 24.0, and a pbrt file with old Mac line ends, were refused](sound-text-refused.md)
+- [Two racks that cannot reach each other swap the lead for as long as that lasts](split-racks-swap-the-lead-for-ever.md)
+- [A small home sheds the same paths for ever](split-samples-leave-no-room.md)
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
+- [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [`ferry submit FILE` refused a camera that stood at zero or above it](submit-refuses-sound-shot.md)
-- [A submit waited for a frozen worker](submit-waits-for-a-frozen-worker.md)
-- [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md): `client/supersede-cancels-other-shot`
-- [A full queue refused `--supersede`](supersede-refused-by-full-queue.md): `promises/supersede-refused-by-full-queue`
+- [A submit waits for a frozen worker](submit-waits-for-a-frozen-worker.md)
+- [While the store is down, the next try cancels a frame that was delivered](supersede-cancels-a-delivered-frame.md)
+- [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md)
+- [A full queue refused `--supersede`](supersede-refused-by-full-queue.md)
+- [Displaced points that swell were refused as geometry](swelling-points-refused.md)
 - [Taking back records undid a drain, if a worker's number had been given out again](take-back-undoes-drain.md)
+- [Four tests of `ferry live` could fail on a busy machine](tests-double-click-depends-on-timing.md)
 - [The copies of tiles that a repair leaves behind stay until their job expires](third-copies-of-tiles-stay.md)
-- [A quick restart has the worker's regions copied](quick-restart-copies-regions.md)
-- [The first restart after a push moves regions](restart-copies-regions.md)
-- [A small home sheds the same paths for ever](split-samples-leave-no-room.md)
+- [With `--copies 3`, a frame could exit 75 for good](third-copy-refuses-a-frame-for-good.md)
 - [A removal between its push and its job made `ferry submit FILE` exit 2](tidy-defeats-submit.md)
 - [Many jobs on a tight farm of tiny workers shed half their work, and show no progress for minutes](tight-farm-sheds-its-work.md)
-- [Reads of tiles were bounded by their number, and not their bytes](tile-reads-too-big.md): `worker/tile-reads-too-big`
+- [Reads of tiles were bounded by their number, and not their bytes](tile-reads-too-big.md)
 - [Frames filled the disk of a worker that had less room than the others](tiles-fill-the-small-disk.md)
 - [A thousand workers' trial writes kept a shared disk so slow that the leader lost etcd](trial-writes-starve-etcd.md)
+- [A new leader gave a worker's name to its twin](twin-takes-a-name-at-an-election.md)
 - [Workers that shared a name deposed the leader every six seconds, and nothing said why](twin-workers-depose-leaders.md)
+- [Two frames took the whole farm](two-frames-take-the-farm.md)
 - [An image could expire early after records had been taken back](two-jobs-share-an-ending.md)
 - [A sound text PLY file with no final newline was refused](unended-ply-refused.md)
 - [A shot that named no object of its scene was acknowledged, and then failed](unknown-object-is-acknowledged.md)
+- [A glTF animation that was left out was refused as `motion`](unplayed-gltf-animation-is-refused.md)
+- [A source that could not be pushed blocked Save](unpushed-source-blocks-save.md)
 - [A viewer could not fetch a Cryptomatte that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md)
+- [`ferry render` passes `--memory` with a volume that is larger than that](volume-passes-memory.md)
 - [`--vouch` by root said that it had worked, and the farm stayed down](vouch-as-root-does-nothing.md)
+- [A worker that slowed down kept a weight between its two speeds](weight-keeps-a-mixed-measurement.md)
 - [A farm that held a city refused it once it was wide](wide-city-does-not-divide.md)
+- [Hundreds of workers could swamp a small store](workers-swamp-a-small-store.md)
 - [Writing the image took `ferry render` past its `--memory`](writing-passes-memory.md)
 - [Coordinators that were given the wrong etcd had the workers delete every image](wrong-etcd-deletes-images.md)
 
 ## Looked into, and not bugs
 
-- [A first camera that is in an instance is passed over](instanced-camera-is-passed-over.md)
-- [A print with no checksums holds an animated camera still](print-with-no-checksums-holds.md)
 - [Blender's USD export without MaterialX has no glass](blender-glass-without-materialx.md)
+- [A farm cannot move back to a location that was emptied](emptied-former-store-is-never-marked.md)
+- [A first camera that is in an instance is passed over](instanced-camera-is-passed-over.md)
 - [A farm that is down to one worker finishes jobs on one copy](lone-worker-keeps-one-copy.md)
+- [A print with no checksums holds an animated camera still](print-with-no-checksums-holds.md)
 - [An emitter that is not sampled can be hidden by a surface that lies in it](unsampled-emitter-in-a-surface.md)
+
+<!-- The end of what it writes. -->

@@ -1,5 +1,7 @@
 # Empty tables took all of a small worker's room for hits
 
+**Status:** fixed. **Kind:** slowness.
+
 **How it showed.** `Simulation.RelightsCutInstancesExactly` saw no ray reused, after unrelated changes to replicas and batches.
 
 **Cause.** A view's table had 64 shards, and took 10 KB before it held anything. Those workers have at most 46 KB of room, for three or four views.

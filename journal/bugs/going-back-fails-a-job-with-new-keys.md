@@ -17,3 +17,5 @@ With it, the job paused at 36%, went on after the next upgrade, and was exact. A
 **Cost.** One search of the shot's text for each of eleven keys, off the leader's loop. A shot with a mesh light that a program wrote out by itself pauses too, though d44ac740 might have read it. New keys must be added to the list by hand.
 
 **Attempts to break it.** An independent tester reports: Plain, keyed, light-path, `dark` and refined jobs went back to d44ac740 and forward again, with a store and without, and none failed; posed mesh lights were not tried.
+
+**Since this was written,** [no earlier release can lead a farm that a later one has led](../going-back.md), which replaces this fix and its test.

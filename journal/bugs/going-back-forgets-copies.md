@@ -15,3 +15,5 @@
 **Cost.** None.
 
 **Attempts to break it.** None yet by anyone but its author.
+
+**Since this was written,** [no earlier release can lead a farm that a later one has led](../going-back.md), which replaces this fix and its test.

@@ -15,3 +15,5 @@
 **Cost.** Two warnings in the log of d44ac740.
 
 **Attempts to break it.** An independent tester of restores tried the fixes of that area together, not this one alone. That found [a mirror's lost backups](restore-deletes-a-mirrors-backups.md), [a locked farm](bad-index-locks-a-restored-farm.md), [a claim that stays](impatient-restore-leaves-its-claim.md) and [an upgrade in an outage](upgraded-restored-farm-needs-its-store.md).
+
+**Since this was written,** [no earlier release can lead a farm that a later one has led](../going-back.md), which replaces this fix and its test.

@@ -1,5 +1,7 @@
 # Proxies for texture pages slowed a farm of three
 
+**Status:** fixed. **Kind:** slowness.
+
 **How it showed.** The simulator's seed 1235, with three workers of 512 KB, was still at work when its time ran out at 1,067 s.
 
 **Suspect.** Its servers declined calls for pages. With only two askers a proxy saves at most one copy of a page, and costs a hop and room in another cache.

@@ -1,10 +1,12 @@
 """The manual agrees with the program and the source, and its links lead somewhere."""
 
 import re
+import subprocess
+import sys
 
 from harness import FERRY, ROOT, FerryTest
 
-PAGES = sorted((ROOT / "docs").glob("*.md"))
+PAGES = sorted((ROOT / "docs").rglob("*.md"))
 FRONT_PAGES = [ROOT / name for name in ("README.md", "CHANGELOG.md", "CONTRIBUTING.md")]
 INDEXES = [ROOT / folder / "README.md" for folder in ("bench", "spec", "journal", "journal/bugs")]
 UNITS = {"kKilobyte": 1 << 10, "kMegabyte": 1 << 20, "kGigabyte": 1 << 30}
@@ -57,7 +59,10 @@ class Manual(FerryTest):
 
     def test_the_readme_lists_every_page(self):
         index = (ROOT / "README.md").read_text().split("## The manual")[1]
-        self.assertEqual([page.name for page in PAGES if f"](docs/{page.name})" not in index], [])
+        self.assertEqual([page.name for page in PAGES if f"]({page.relative_to(ROOT)})" not in index], [])
+
+    def test_the_journals_indexes_are_fresh(self):
+        subprocess.run([sys.executable, "-B", ROOT / "tools/index_journal.py", "--check"], check=True)
 
     def test_no_link_is_dead(self):
         for page in FRONT_PAGES + PAGES + INDEXES:
