@@ -36,7 +36,8 @@ void StoreCatalog::require_headway() const {
   const Duration wait = runtime_.now() - last_headway_;
   if (wait >= kMostSilence)
     throw RefusedForNow("the store takes nothing: {}; the same command will resume", trouble);
-  if (wait >= kLeastSilence) throw NotYetKnown("the store takes nothing: {}", trouble);
+  if (wait >= kLeastSilence && fails_for_all)
+    throw NotYetKnown("the store takes nothing: {}", trouble);
 }
 
 std::optional<StoredBlob> StoreCatalog::add(const StoredBlob& blob, Look look) {

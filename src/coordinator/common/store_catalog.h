@@ -68,8 +68,9 @@ class StoreCatalog {
   void want(const BlobId& id);
   // Asks for another listing, since something seems to be missing.
   void look_again() { wants_a_listing = true; }
-  // Throws NotYetKnown if what is wanted waits for a store that is in trouble, so that the client
-  // can say why. In the end it throws RefusedForNow.
+  // Throws RefusedForNow if what is wanted has long waited for a store that is in trouble. If no
+  // other worker could do better, it throws NotYetKnown before that, so that the client can say
+  // why.
   void require_headway() const;
 
   Look begin_look() { return ++looks_; }
@@ -97,6 +98,7 @@ class StoreCatalog {
 
   std::string trouble;          // For people: what goes wrong between some node and the store.
   bool is_failing = false;      // Whether that is so for the leader, or for most workers.
+  bool fails_for_all = false;   // Whether it is so for the leader, or for every worker.
   std::set<uint64_t> disowned;  // The generations that a replaced farm may yet delete.
   std::set<BlobId> wanted;
   // Whether the leader cannot see what it has. It may be gone for good, so it is no safe copy.

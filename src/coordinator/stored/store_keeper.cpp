@@ -63,6 +63,8 @@ void StoreKeeper::review_trouble() {
   context_.store.is_failing =
       !trouble.empty() ||
       2 * std::ranges::count_if(membership_.up(), lacks_it) > std::ssize(membership_.up());
+  context_.store.fails_for_all =
+      !trouble.empty() || std::ranges::all_of(membership_.up(), lacks_it);
   for (const WorkerNumber worker : membership_.up()) {
     const Member& member = membership_[worker];
     if (trouble.empty() && !member.store_trouble.empty())

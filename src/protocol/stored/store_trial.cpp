@@ -29,8 +29,11 @@ class StoreTrial::Watched final : public ObjectStore {
     });
   }
   void get(std::string key, std::optional<Range> range, Done done) override {
-    store_->get(std::move(key), range, [this, done = std::move(done)](Answer answer) {
+    const bool is_marker = key == trial_.keys_.marker();
+    store_->get(std::move(key), range, [this, is_marker, done = std::move(done)](Answer answer) {
       if (answer.ok()) trial_.last_read_ = trial_.runtime_.now();
+      // A put that waits for the marker fails with it, and never comes here.
+      if (!answer.ok() && is_marker) trial_.is_in_doubt_ = true;
       done(std::move(answer));
     });
   }
