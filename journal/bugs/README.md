@@ -778,6 +778,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md)
 - [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
 - [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
+- [A push gave up while a worker could still reach the store](push-gives-up-while-a-worker-could-store.md)
 - [A push can be refused for one nearly full disk](push-is-dealt-to-a-nearly-full-disk.md)
 - [One cut-off worker had a sound one quarantined too, and a job paused](quarantine-counts-drained-workers.md)
 - [A quick restart has the worker's regions copied](quick-restart-copies-regions.md)
