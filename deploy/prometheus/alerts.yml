@@ -65,6 +65,13 @@ groups:
         annotations:
           summary: "Some of {{ $labels.scene }} has one copy. Add a worker, or make room."
 
+      - alert: FerryImagesShortOfCopies
+        expr: max(ferry_images_short_of_copies) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations:
+          summary: "Some images have too few copies. Add a worker, or make room."
+
       - alert: FerryWorkerDown
         expr: max by (worker) (ferry_worker_up) == 0
         for: 10m

@@ -34,6 +34,7 @@ tests:
       - {series: 'ferry_workers_refused', values: 1x60}
       - {series: 'ferry_scene_regions_lost{scene="s"}', values: 3x60}
       - {series: 'ferry_scene_copies{scene="s"}', values: 1x60}
+      - {series: 'ferry_images_short_of_copies', values: 1x60}
       - {series: 'ferry_worker_up{worker="v"}', values: 0x60}
       - {series: 'ferry_worker_slow{worker="w"}', values: 1x60}
       - {series: 'ferry_worker_disk_free_bytes{worker="w"}', values: 1000x60}
@@ -46,4 +47,4 @@ tests:
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})  # All but FerryHasNoLeader.
         eval_time: 50m
-        exp_samples: [{value: 13}]
+        exp_samples: [{value: 14}]

@@ -305,7 +305,7 @@ void announce_scene(const pb::SceneInfo& scene) {
 }
 
 void warn_of_one_copy(uint32_t copies, std::string_view what) {
-  if (copies > 1) return;
+  if (copies != 1) return;
   print_note(
       "warning: this farm keeps one copy of {}, which goes if a disk does; a worker "
       "in another failure domain would keep a second\n",

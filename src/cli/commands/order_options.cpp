@@ -40,7 +40,7 @@ uint32_t OrderOptions::place(FarmClient& farm, pb::SubmitRequest request,
       "The farm may have the job. Repeat this with --request-key {} to get it once only.",
       request_key_));
   const pb::JobInfo job = submit_job(farm, std::move(request), images);
-  warn_of_one_copy(job.copies(), "the job and its scene");
+  warn_of_one_copy(job.copies(), job.progress() > 0 ? "the job" : "the job and its scene");
   if (detach_) {
     fmt::print("{}\n", job.job());
     std::fflush(stdout);

@@ -8,6 +8,7 @@
 
 #include "base/units.h"
 #include "cli/ops/etcd/member.h"
+#include "protocol/api/farm_report.h"
 #include "protocol/terms.h"
 
 namespace ferry {
@@ -309,6 +310,18 @@ void report_jobs(const pb::FarmInfo& farm, const char* subject, const char* what
   findings.warning(subject, text, advice);
 }
 
+void check_copies_of_images(const pb::FarmInfo& farm, Findings& findings) {
+  const auto count = std::ranges::count_if(farm.jobs(), lacks_copies);
+  if (count == 0) return;
+  const pb::JobInfo& worst = *std::ranges::min_element(farm.jobs(), {}, [](const pb::JobInfo& job) {
+    return std::pair(!lacks_copies(job), job.copies());
+  });
+  findings.warning("copies",
+                   fmt::format("{} image(s) are short of them; in job {}, {}", count, worst.job(),
+                               describe_copies(worst)),
+                   "They are copied by themselves, if a worker in another domain has room");
+}
+
 void check_copies(const pb::FarmInfo& farm, Findings& findings) {
   const size_t before = findings.all().size();
   for (const pb::SceneInfo& scene : farm.scenes()) {
@@ -342,9 +355,15 @@ void check_copies(const pb::FarmInfo& farm, Findings& findings) {
                !job.reason().empty();
       },
       findings);
-  if (findings.all().size() == before)
-    findings.fine("copies", fmt::format("{} of everything, in {} scene(s)",
-                                        farm.has_store() ? "enough" : "two", farm.scenes_size()));
+  check_copies_of_images(farm, findings);
+  if (findings.all().size() > before) return;
+  const char* enough = farm.has_store() ? "enough" : "two";
+  const auto uncounted = std::ranges::count_if(farm.jobs(), &pb::JobInfo::counting_copies);
+  findings.fine(
+      "copies",
+      uncounted == 0
+          ? fmt::format("{} of everything, in {} scene(s)", enough, farm.scenes_size())
+          : fmt::format("{} of each scene; {} image(s) are yet to be counted", enough, uncounted));
 }
 
 void check_store(const pb::StoreInfo& store, const std::vector<Visit>& visits, Findings& findings) {

@@ -176,6 +176,7 @@ void Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
   if (!output_.empty()) farm.expect_bulk_data();
   pb::JobInfo job = look_up_job(farm, number);
   check_not_abandoned(job);
+  const bool was_warned = submitted && job.copies() == 1;  // By the submit.
   Arrival arrival;
   receive(farm, job, arrival);
   job = std::move(arrival.finished.info);
@@ -208,6 +209,8 @@ void Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
   } else {
     print_note("Job {} is done: {}. {} fetches the image.\n", number, speed, to_fetch);
   }
+  if (job.short_of_copies() && !was_warned)
+    print_note("warning: on the farm, {}; `ferry doctor farm` says more\n", describe_copies(job));
 }
 
 }  // namespace ferry

@@ -430,7 +430,6 @@ pb::ApiResponse ApiHandler::describe_job(uint32_t number) {
   }
   const Job& job = board_.find(number);
   *response.mutable_job() = board_.info(job, true);
-  response.mutable_job()->set_copies(membership_.independent_copies(membership_.spread_of_jobs()));
   response.mutable_job()->set_etag(JobWatcher::etag_of(job));
   return response;
 }

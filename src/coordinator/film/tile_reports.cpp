@@ -84,8 +84,10 @@ TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
                                          const Membership& membership) const {
   struct Tile {
     CopySet counted;
-    WorkerNumber passed_over = kNoWorker;  // It may count beside those that came after it.
-    bool is_readable = false;
+    WorkerNumber passed_over = kNoWorker;   // It may count beside those that came after it.
+    WorkerNumber first_holder = kNoWorker;  // Among the workers that are up, as are the next two.
+    uint16_t holders = 0;
+    bool spans_domains = false;
     bool has_another_state = false;
     uint16_t writable_copies = 0;
   };
@@ -102,21 +104,30 @@ TileReports::Findings TileReports::audit(std::span<const uint32_t> recorded,
         tile.has_another_state |= is_up;
         return;
       }
-      tile.is_readable |= is_up;
+      if (is_up) {
+        if (tile.holders++ == 0) tile.first_holder = worker;
+        tile.spans_domains |=
+            membership.domain_number(worker) != membership.domain_number(tile.first_holder);
+      }
       if (membership.can_write(worker)) ++tile.writable_copies;
       if (!counts || tile.counted.size() == CopySet::kMost) return;
       if (membership.adds_a_copy(tile.counted, worker)) return tile.counted.push_back(worker);
       tile.passed_over = worker;
     });
   }
-  Findings findings;
+  Findings findings{.fewest_copies = membership.most_copies()};
   for (size_t index = 0; index < tiles.size(); ++index) {
     const Tile& tile = tiles[index];
     uint32_t copies = tile.counted.size();
     if (tile.passed_over != kNoWorker && membership.adds_a_copy(tile.counted, tile.passed_over))
       ++copies;
     const bool is_saved = recorded[index] == 0 || copies >= membership.wanted_copies();
-    if (recorded[index] > 0 && !tile.is_readable) {
+    if (recorded[index] > 0) {
+      const bool fail_together = membership.knows_domains() && !tile.spans_domains;
+      findings.fewest_copies = min<uint32_t>(
+          findings.fewest_copies, fail_together ? min<uint32_t>(tile.holders, 1) : tile.holders);
+    }
+    if (recorded[index] > 0 && tile.holders == 0) {
       findings.has_lost_tiles = true;
     } else if (!is_saved || tile.has_another_state) {
       findings.needs_repair = true;

@@ -15,6 +15,9 @@ class TileReports {
     bool has_leaving_tiles = false;  // Some tile is only on workers that are leaving.
     // Whether some surviving tile has too few copies, or a state other than the recorded one.
     bool needs_repair = false;
+    // The fewest copies that any tile with samples has on workers that are up, and no more than the
+    // farm keeps. Copies that share one of the farm's several failure domains count as one.
+    uint32_t fewest_copies = 0;
   };
 
   // Replaces the worker's last report. Returns true if its states have changed.

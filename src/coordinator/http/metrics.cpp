@@ -146,6 +146,8 @@ void add_queue(const pb::FarmInfo& farm, double now, MetricsPage& page) {
     if (job.state() == pb::JobInfo::QUEUED)
       longest_wait = std::max(longest_wait, now - job.submitted_at());
   }
+  page.gauge("ferry_images_short_of_copies", {}, std::ranges::count_if(farm.jobs(), lacks_copies),
+             "Of finished and unfinished jobs, with some tile that has too few copies.");
   page.gauge("ferry_backlog_thread_seconds", {}, farm.backlog_thread_seconds(),
              "Of tracing that jobs still need, unless they are paused by request.");
   page.gauge("ferry_backlog_paths", {}, paths_left, "That unfinished jobs have yet to trace.");

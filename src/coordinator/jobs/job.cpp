@@ -100,7 +100,7 @@ void Job::open() {
     const auto note_change = [this] {
       ++states_revision_;
       unpublished_ = unrecorded_ = true;
-      audited_at_ = 0;
+      audited_at_ = counted_at_ = 0;
       if (!tracing_) next_mending_ = {};
     };
     image_ = std::make_unique<StoredImage>(context_, id_, film_->recorded().size(), is_stored(),
@@ -136,6 +136,8 @@ bool Job::is_due_for_audit() const {
 void Job::audit() {
   findings_ =
       reports_.audit(decode_counts(counts_, record_.tiles(), record_.least_samples()), membership_);
+  copies_ = findings_.fewest_copies;
+  counted_at_ = membership_.copies_revision();
   if (is_stored()) findings_.has_lost_tiles = false;
   if (is_safe_in_the_store()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
   audited_at_ = membership_.copies_revision();
@@ -192,7 +194,7 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
     if (is_open()) film_->hear(worker, report);
     ++states_revision_;
     unpublished_ = unrecorded_ = true;
-    audited_at_ = 0;
+    audited_at_ = counted_at_ = 0;
   }
   accounts_.hear(worker, report);
   if (!is_open()) return;
@@ -367,7 +369,7 @@ void Job::save(std::optional<std::vector<uint32_t>> counts) {
     counts_ = *std::exchange(intended_counts_, std::nullopt);
     film_->set_recorded(std::move(*counts));
     lacks_final_states_ = !film_->has_every_final_state();
-    audited_at_ = 0;
+    audited_at_ = counted_at_ = 0;
     unpublished_ = true;
   });
   if (is_ending()) return context_.history.write(std::move(writes), take_counts);
@@ -469,6 +471,26 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
   tracing_ = tracing;
 }
 
+// An open job is counted when a client asks. The closed jobs may be thousands, so their figures
+// come from the audits, which are spread over many ticks.
+void Job::describe_copies(pb::JobInfo& info) const {
+  if (record_.progress() == 0)
+    return info.set_copies(membership_.independent_copies(membership_.spread_of_jobs()));
+  if (is_safe_in_the_store()) return info.set_copies(membership_.most_copies());
+  if (is_open() && counted_at_ != membership_.copies_revision()) {
+    std::vector<uint32_t> counts = film_->recorded();
+    for (uint32_t tile = 0; tile < counts.size(); ++tile) {
+      if (film_->is_stored(tile) && !context_.store.is_out_of_reach) counts[tile] = 0;
+    }
+    copies_ = reports_.audit(counts, membership_).fewest_copies;
+    counted_at_ = membership_.copies_revision();
+  }
+  info.set_copies(copies_.value_or(0));
+  info.set_counting_copies(counted_at_ != membership_.copies_revision() || !may_repair());
+  info.set_short_of_copies(copies_ && may_repair() &&
+                           *copies_ < max(2U, membership_.wanted_copies()));
+}
+
 pb::JobInfo Job::info(bool in_detail) const {
   pb::JobInfo info;
   info.set_job(record_.number());
@@ -491,6 +513,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   }
   info.set_stored(record_.is_stored() && is_stored());
   info.set_awaits_store(is_held_up_by_the_store());
+  describe_copies(info);
   info.set_artist(record_.artist());
   info.set_priority(record_.priority());
   info.set_scene(record_.scene());
@@ -529,7 +552,8 @@ pb::JobInfo Job::info(bool in_detail) const {
   for (const std::string& layer : layers_of(*shot_)) info.add_layers(layer);
   info.mutable_counts()->Add(film_->recorded().begin(), film_->recorded().end());
   for (const uint32_t tile : film_->lost_tiles()) info.add_lost_tiles(tile);
-  if (info.reason().empty() && !info.lost_tiles().empty()) {
+  if (info.reason().empty() && !info.lost_tiles().empty() &&
+      record_.ending() != pb::JobRecord::CANCELLED) {
     info.set_reason(fmt::format("{} tiles have lost both their copies{}", info.lost_tiles_size(),
                                 needs_tracing() ? ", and are being traced again" : ""));
   }

@@ -217,6 +217,7 @@ class Job {
   bool is_paused() const;
   bool lacks_a_blob() const;
   std::string reason() const;
+  void describe_copies(pb::JobInfo& info) const;
   void list_endangered_blobs(bool goes_on);
   bool may_bring_tiles_back(WorkerNumber worker) const;
 
@@ -247,7 +248,9 @@ class Job {
   uint64_t sound_at_ = 0;             // And at the last that found nothing to repair.
   bool audited_all_reports_ = false;  // If not, the tiles that it missed may not be lost.
   TileReports::Findings findings_;
-  std::vector<WorkerNumber> stand_ins_;  // See FilmLedger::settle_keepers.
+  mutable std::optional<uint32_t> copies_;  // As last counted, by an audit or for a client.
+  mutable uint64_t counted_at_ = 0;         // As `audited_at_`, for that count.
+  std::vector<WorkerNumber> stand_ins_;     // See FilmLedger::settle_keepers.
   Instant ended_since_;
 
   bool tracing_ = false;

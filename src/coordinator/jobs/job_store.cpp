@@ -64,7 +64,7 @@ void Job::evict() {
   reports_ = {};
   ++states_revision_;
   is_evicted_ = true;
-  audited_at_ = 0;
+  audited_at_ = counted_at_ = 0;
 }
 
 bool Job::returns_to_the_workers() {

@@ -153,6 +153,8 @@ class Membership {
     if (has_a_store()) return max(2U, copies);
     return is_in_one_domain(kept) ? 1 : copies;
   }
+  // Whether the workers that are not forgotten are in more than one failure domain.
+  bool knows_domains() const { return knows_domains_; }
   // Existing data may live on with one copy, or in one failure domain. But a farm that has known
   // two workers, or two domains, never acknowledges a new job or scene on one. `require_writers`
   // throws RefusedForNow in that case. With a store, one worker is enough.

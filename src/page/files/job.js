@@ -7,7 +7,7 @@ import {facts, h, meter, show} from './dom.js';
 import {download} from './download.js';
 import {Film, Grid, TILE_SIDE} from './film.js';
 import {count, duration, percent, plural, sentence, time} from './format.js';
-import {badge, controls, hasEnded, outlookOf, titleOf} from './job_parts.js';
+import {badge, controls, copiesOf, hasEnded, outlookOf, titleOf} from './job_parts.js';
 import {listenForKeys} from './keys.js';
 import {lookOf} from './looks.js';
 import {asErrand, keptSettings, wasDropped} from './moving.js';
@@ -270,6 +270,7 @@ class JobView {
           ['Artist', job.artist],
           ['Frame', `${this.#grid.width} × ${this.#grid.height}`],
           ['Every tile has', `${job.least_samples} of ${job.samples} spp`],
+          hasImage(job) && job.progress > 0 && ['Copies', sentence(copiesOf(job))],
           job.allowed && ['Allowed', job.allowed],
           ['Submitted', time(job.submitted_at)],
           job.previewed_at > 0 && ['First preview', duration(job.previewed_at - job.submitted_at)],

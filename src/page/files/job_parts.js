@@ -15,6 +15,18 @@ export function badge(job) {
   return h('span', {class: `badge ${state}`}, state);
 }
 
+export function copiesOf(job) {
+  if (job.short_of_copies) {
+    return `some tiles have ${['no copy within reach', 'only one copy', 'only two copies'][job.copies]}`;
+  }
+  if (job.counting_copies) return 'being counted';
+  return job.stored ? 'in the store' : `${job.copies} of every tile`;
+}
+
+// Why the job waits or has ended, or else what its image lacks.
+export const remarkOn = (job) =>
+  job.reason || (job.short_of_copies && job.state !== 'CANCELLED' ? copiesOf(job) : '');
+
 export function outlookOf(job) {
   if (job.state === 'DONE') return `took ${duration(job.ended_at - job.submitted_at)}`;
   if (job.starts_in_s > 0) return `starts in ${duration(job.starts_in_s)}`;

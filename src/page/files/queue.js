@@ -3,7 +3,7 @@
 import {lookAtFarm, poll} from './api.js';
 import {h, meter, show} from './dom.js';
 import {byName, percent, plural, sentence, time} from './format.js';
-import {badge, controls, hasEnded, outlookOf, titleOf} from './job_parts.js';
+import {badge, controls, hasEnded, outlookOf, remarkOn, titleOf} from './job_parts.js';
 import {keptSettings} from './moving.js';
 import {THUMBNAIL_SIZE, drawThumbnails, fetchNextThumbnail, thumbnailKey} from './thumbnails.js';
 
@@ -49,7 +49,7 @@ export function queueView(main, signal) {
         h('td', {class: 'number'}, h('a', link, job.job)),
         h('td', {class: 'picture'}, h('a', {...link, tabindex: -1, 'aria-hidden': 'true'}, h('canvas',
             {class: 'thumbnail', ...THUMBNAIL_SIZE, 'data-job': job.state === 'DONE' && thumbnailKey(job)}))),
-        h('td', {class: 'title'}, title(h('a', link, titleOf(job)), h('p', {class: 'dim'}, sentence(job.reason)))),
+        h('td', {class: 'title'}, title(h('a', link, titleOf(job)), h('p', {class: 'dim'}, sentence(remarkOn(job))))),
         h('td', {class: 'state'}, badge(job)),
         h('td', {class: 'progress'}, meter(job.progress, job.state.toLowerCase()),
             percent(job.progress)),

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
 
 #include "base/units.h"
 #include "protocol/api/text_table.h"
@@ -101,6 +102,10 @@ std::string report_workers(const pb::FarmInfo& farm) {
   return align(table);
 }
 
+std::string job_remark(const pb::JobInfo& job) {
+  return job.reason().empty() && lacks_copies(job) ? describe_copies(job) : job.reason();
+}
+
 std::string report_jobs(const pb::FarmInfo& farm) {
   if (farm.jobs().empty()) return "No jobs.\n";
   Table table{{"JOB", "STATE", "DONE", "SPP", "SCENE", "SHOT", "ARTIST", "PRIORITY", "SUBMITTED",
@@ -113,7 +118,7 @@ std::string report_jobs(const pb::FarmInfo& farm) {
     table.push_back({std::to_string(job.job()), state_name(job.state()), percent(job.progress()),
                      fmt::format("{}/{}", job.least_samples(), job.samples()), job.scene_name(),
                      job.shot_name(), job.artist(), std::to_string(job.priority()),
-                     local_time(job.submitted_at()), estimate(job.ends_in_s()), job.reason()});
+                     local_time(job.submitted_at()), estimate(job.ends_in_s()), job_remark(job)});
   }
   return align(table) +
          (unlisted > 0 ? fmt::format("{} older jobs have ended; --json lists them.\n", unlisted)
@@ -139,6 +144,19 @@ std::string state_name(pb::JobInfo::State state) {
   std::string name = pb::JobInfo::State_Name(state);
   for (char& letter : name) letter = static_cast<char>(std::tolower(letter));
   return name;
+}
+
+bool lacks_copies(const pb::JobInfo& job) {
+  return job.short_of_copies() && job.state() <= pb::JobInfo::DONE;
+}
+
+std::string describe_copies(const pb::JobInfo& job) {
+  if (!job.short_of_copies()) {
+    if (job.counting_copies()) return "being counted";
+    return job.stored() ? "in the store" : fmt::format("{} of every tile", job.copies());
+  }
+  constexpr std::array kAmounts = {"no copy within reach", "only one copy", "only two copies"};
+  return fmt::format("some tiles have {}", kAmounts[std::min(job.copies(), 2U)]);
 }
 
 std::string report_scenes(const pb::FarmInfo& farm) {
@@ -191,6 +209,7 @@ std::string report_job(const pb::JobInfo& job) {
                            ? fmt::format("for {} at least", format_duration(job.kept_seconds()))
                            : "until its room is wanted"});
   }
+  if (job.progress() > 0) table.push_back({"Copies", describe_copies(job)});
   if (!job.lost_regions().empty()) table.push_back({"Lost regions", abridge(job.lost_regions())});
   if (!job.lost_tiles().empty()) table.push_back({"Lost tiles", abridge(job.lost_tiles())});
   if (const pb::JobCounters& counters = job.counters(); counters.rays() > 0) {

@@ -8,6 +8,10 @@
 namespace ferry {
 
 std::string state_name(pb::JobInfo::State state);  // For example, "running".
+// Whether the job is short of copies, and has neither failed nor been cancelled.
+bool lacks_copies(const pb::JobInfo& job);
+// Says how many copies the job's tiles have, as in "some tiles have only one copy".
+std::string describe_copies(const pb::JobInfo& job);
 
 // Tables of the workers, the scenes and the jobs.
 std::string report_farm(const pb::FarmInfo& farm);

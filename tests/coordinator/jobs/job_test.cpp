@@ -68,6 +68,31 @@ TEST_F(JobTest, IsDoneOnlyOnceEtcdHasItsLastCountAndCannotThenBeCancelled) {
   EXPECT_EQ(job_.info(true).counts(0), 16);
 }
 
+TEST_F(JobTest, GivesTheCopiesThatItsRecordedStatesHaveWhileItRuns) {
+  for (const WorkerNumber worker : {0, 1, 2}) leader_.workers.get()[worker].unreported_below = 0;
+  EXPECT_EQ(job_.info(false).copies(), 2);
+  for (const WorkerNumber worker : {0, 1}) report_state(worker, 4);
+  leader_.run_for(2s);
+  EXPECT_EQ(job_.info(false).copies(), 2);
+  EXPECT_FALSE(job_.info(false).short_of_copies());
+  job_.forget_worker(0);
+  report_state(2, 1);  // An older state is no copy.
+  EXPECT_EQ(job_.info(false).copies(), 1);
+  EXPECT_TRUE(job_.info(false).short_of_copies());
+  job_.forget_worker(1);
+  EXPECT_EQ(job_.info(false).copies(), 0);
+}
+
+TEST_F(JobTest, DoesNotGiveLostTilesAsTheReasonForACancellation) {
+  for (const WorkerNumber worker : {0, 1}) report_state(worker, 4);
+  leader_.run_for(2s);
+  job_.end(pb::JobRecord::CANCELLED, "");
+  for (const WorkerNumber worker : {0, 1}) job_.forget_worker(worker);
+  leader_.run_for(1s);
+  EXPECT_EQ(job_.info(true).lost_tiles_size(), 1);
+  EXPECT_EQ(job_.info(true).reason(), "");
+}
+
 TEST_F(JobTest, TellsKeepersToInheritOnlyAStateThatTheRefinedJobStillHas) {
   Job& refinement = leader_.add_job("ann", 32);
   leader_.run_for(1s);

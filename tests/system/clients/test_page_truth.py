@@ -68,6 +68,25 @@ class Farm(PageTest):
         script = "return document.querySelector(`#job-${arguments[0]}`).getBoundingClientRect().top"
         return [self.browser.run(script, job) for job in jobs]
 
+    def test_an_image_with_one_copy_is_said_to_have_one_everywhere(self):
+        self.set_up(2)
+        job = self.finished_job(*SMALL)
+        self.assertEqual(self.status(job)["copies"], 2)
+        self.assertNotIn("warning", self.ferry("wait", job).stderr)
+        self.farm.kill(self.farm.processes("worker")[0])
+        self.assertEqual(self.await_status(job, lambda status: status["short_of_copies"], "the loss")["copies"], 1)
+
+        for command in [("status",), ("status", job), ("wait", job), ("doctor", "farm")]:
+            with self.subTest(command):
+                said = self.ferry(*command, expect=None)
+                self.assertIn("some tiles have only one copy", said.stdout + said.stderr)
+        with self.farm.open(self.url + "/metrics") as answer:
+            self.assertIn("\nferry_images_short_of_copies 1\n", answer.read().decode())
+        self.browser.open(self.url, "queue")
+        self.browser.await_text(f"#job-{job}", "Some tiles have only one copy")
+        self.browser.open(self.url, f"jobs/{job}")
+        self.browser.await_text("aside", "Some tiles have only one copy")
+
     def test_rows_stay_under_a_resting_pointer(self):
         self.set_up(1)
         jobs = first, second, _ = [self.paused_job(*ENDLESS, "--seed", seed, "--artist", "bob") for seed in range(3)]
