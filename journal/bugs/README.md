@@ -316,6 +316,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A normalized light that changes size within the shutter gains or loses power](normalized-light-gains-power.md)
 - [After going back, 289be607 may give an expired job's number again](numbers-after-going-back.md)
 - [A farm that knew that etcd had gone back in time rendered a name's older scene](old-records-while-keepers-are-down.md)
+- [An image with one copy was reported to have two](one-copy-is-called-two.md)
 - [One pack was taken for a whole image](one-pack-taken-for-an-image.md)
 - [An OpenCue job did not pin an image that followed a comment](opencue-misses-a-commented-image.md)
 - [An OpenCue sequence mixed two versions of its shot](opencue-mixes-shots.md)
