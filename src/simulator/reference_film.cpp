@@ -14,7 +14,7 @@ ReferenceFilm::ReferenceFilm(std::shared_ptr<const SceneIndex> scene, const Blob
 const TileSums& ReferenceFilm::at(uint32_t tile, uint32_t samples) {
   const PixelRect rect = film_tiles(frame_.shot.window()).rect(tile);
   std::map<uint32_t, TileSums>& states = tiles_[tile];
-  states.try_emplace(0, rect, frame_.film.channel_count());
+  states.try_emplace(0, rect, frame_.film);
   auto [first, sums] = *std::prev(states.upper_bound(samples));
   tracer_.add_samples(first, samples, sums);
   return states.try_emplace(samples, std::move(sums)).first->second;
