@@ -1,5 +1,5 @@
 // Two coordinators take turns to lead: src/coordinator/election/election.cpp, with the writes of
-// JobBoard::add and Job::save and the reads of FrontDesk.
+// JobBoard::add and RecordedJob::save and the reads of FrontDesk.
 //
 // Two clients submit a job each, and repeat that until it is acknowledged. The first job's count
 // rises, and clients ask for it. A process may stand still between any two steps, so a leader can

@@ -219,7 +219,7 @@ void Leader::take_reports(Membership::Member& member, const pb::Heartbeat& heart
   for (const pb::JobReport& report : heartbeat.jobs()) {
     tell_job(report.job(), [&](Job& job) {
       job.hear(worker, report);
-      if (job.is_open() && job.is_for_the_store()) take_packs(worker, report);
+      if (job.is_open() && job.image().is_for_the_store()) take_packs(worker, report);
     });
   }
 }
@@ -230,7 +230,10 @@ void Leader::take_packs(WorkerNumber worker, const pb::JobReport& report) {
   for (const std::string& pack : report.packs()) {
     if (!pack.starts_with(folder) || !StoreKeys::pack_at(pack)) continue;
     put_check_.check(worker, pack, [this, id = report.job(), pack](bool is_believed) {
-      if (is_believed) tell_job(id, [&](Job& job) { job.add_pack(pack); });
+      if (!is_believed) return;
+      tell_job(id, [&](Job& job) {
+        if (StoredImage* stored = job.image().in_store()) stored->add(pack);
+      });
     });
   }
 }
@@ -407,7 +410,9 @@ void Leader::review_storage() {
   inheritance_.review();
   put_check_.review([this](JobId id) {
     const auto job = board_.jobs().find(job_number(id));
-    return job == board_.jobs().end() ? 0 : job->second.count_unstored_tiles();
+    const StoredImage* stored =
+        job == board_.jobs().end() ? nullptr : job->second.image().in_store();
+    return stored == nullptr ? 0 : stored->count_lacking();
   });
   store_keeper_.review(inheritance_.is_settled());
   blob_gc_.review();

@@ -83,7 +83,7 @@ bool GatewayApi::are_final(const pb::LocateTiles& request) const {
   const Job& job = board_.find(request.job());
   const std::vector<uint32_t>& recorded = job.film().recorded();
   return std::ranges::all_of(request.tiles(), [&](uint32_t tile) {
-    return tile < recorded.size() && recorded[tile] == job.shot().samples &&
+    return tile < recorded.size() && job.film().is_final(recorded[tile]) &&
            (job.film().is_stored(tile) || !job.film().holders(tile).empty());
   });
 }
@@ -122,7 +122,7 @@ pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
     for (const WorkerNumber holder : holders)
       location.add_holders(membership_[holder].record.address());
     if ((holders.size() < 2 || membership_.are_all_spared(holders, Chore::kGateway)) &&
-        recorded[tile] == job.shot().samples && job.film().is_stored(tile)) {
+        job.film().is_final(recorded[tile]) && job.film().is_stored(tile)) {
       const Address pack = job.film().address_in_store(tile);
       if (!pack.empty()) location.add_holders(pack);
       const std::string& trouble = context_.store.trouble;

@@ -46,7 +46,7 @@ void StoreNeeds::add(const Job& job, JobBoard& board) {
                                         .job = record.number(),
                                         .blobs = shared(std::move(ids)),
                                         .worth = job.has_ended() ? Worth::kSpare : Worth::kVital});
-  if (!job.is_for_the_store()) return;
+  if (!job.image().is_for_the_store()) return;
   need.image = job.id();
   const bool was_lost_before_any_store =
       !record.is_stored() && job.is_readable() && !job.why_unfetchable().empty();

@@ -301,7 +301,7 @@ void JobBoard::review_storage(BlobCopier& copier) {
 
 void JobBoard::review() {
   for (const auto& [number, job] : open_.jobs()) {
-    if (job->returns_to_the_workers()) list_.add(job->id());
+    if (job->image().returns_to_the_workers(job->needs_tracing())) list_.add(job->id());
     if (job->needs_tracing() && job->is_of_this_version() && !job->room().yields_its_scene &&
         (job->has_ended() || !job->record().paused()))
       library_.scenes().at(job->record().scene()).demand();
@@ -320,8 +320,8 @@ void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
     Job& job = *next->second;
     if (job.is_tracing() != traced) continue;
     cursor = next->first;
-    if (traced && !job.was_ever_dealt()) {
-      if (const Patches* last = open_.patches_for(job.view())) job.inherit_patches(*last);
+    if (traced && !job.frame().was_ever_dealt()) {
+      if (const Patches* last = open_.patches_for(job.frame().view())) job.inherit_patches(*last);
     }
     Job* refined = nullptr;
     if (const auto found = jobs_.find(job.record().refines());

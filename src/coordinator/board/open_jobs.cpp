@@ -28,8 +28,8 @@ uint64_t weight_of(const Job& job) {
   return max<uint64_t>(job.record().tiles(), JobLimits::kTilesOfAFrame);
 }
 
-uint64_t weight_of(const Job& job, Job::Errand errand) {
-  if (errand != Job::Errand::kHandover) return weight_of(job);
+uint64_t weight_of(const Job& job, KeptImage::Errand errand) {
+  if (errand != KeptImage::Errand::kHandover) return weight_of(job);
   return max<uint64_t>(job.record().tiles(), kMostHandoverWeight / kMostHandovers);
 }
 
@@ -46,7 +46,7 @@ void OpenJobs::make_room() {
   std::vector<Job*> closable;
   uint64_t weight = 0;
   for (const auto& [number, job] : open_) {
-    if (!job->can_close() || job->errand() || is_in_line(*job)) continue;
+    if (!job->can_close() || job->image().errand() || is_in_line(*job)) continue;
     closable.push_back(job);
     weight += weight_of(*job);
   }
@@ -68,16 +68,16 @@ void OpenJobs::open(Job& job) {
 }
 
 void OpenJobs::close(Job& job) {
-  if (job.was_ever_dealt()) {
-    std::erase_if(views_, [&](const auto& entry) { return entry.first == job.view(); });
+  if (job.frame().was_ever_dealt()) {
+    std::erase_if(views_, [&](const auto& entry) { return entry.first == job.frame().view(); });
     if (views_.size() == kViewsKept) views_.pop_back();
-    views_.emplace_front(job.view(), job.film().patches());
+    views_.emplace_front(job.frame().view(), job.film().patches());
   }
   job.close();
   const uint32_t number = job.record().number();
-  const std::optional<Job::Errand> errand = stays_.at(number).errand;
+  const std::optional<Errand> errand = stays_.at(number).errand;
   forget(number);
-  if (errand && errand == job.errand() && errand != Job::Errand::kHandover)
+  if (errand && errand == job.image().errand() && errand != Errand::kHandover)
     retry_at_[number] = context_.runtime.now() + kRepairRetry;
   list_.set_open(number, false);
 }
@@ -91,7 +91,7 @@ void OpenJobs::forget(uint32_t number) {
 // Workers delete the tiles of any job that is not listed.
 void OpenJobs::evict(Job& job) {
   if (job.is_open()) close(job);
-  job.evict();
+  job.image().evict();
   list_.remove(job.id());
 }
 
@@ -103,20 +103,19 @@ void OpenJobs::review() {
 }
 
 void OpenJobs::audit(Job& job) {
-  if (!job.is_due_for_audit()) return;
-  job.audit();
+  if (!job.image().is_due_for_audit()) return;
+  job.image().audit();
   tiles_left_ -= job.record().tiles();
   retry_at_.erase(job.record().number());
 }
 
-bool OpenJobs::has_a_place_for(Job::Errand errand) const {
+bool OpenJobs::has_a_place_for(Errand errand) const {
   const auto taken = weights_.find(errand);
   return taken == weights_.end() ||
-         taken->second <
-             (errand == Job::Errand::kHandover ? kMostHandoverWeight : kMostErrandWeight);
+         taken->second < (errand == Errand::kHandover ? kMostHandoverWeight : kMostErrandWeight);
 }
 
-void OpenJobs::give_a_place(const Job& job, Job::Errand errand) {
+void OpenJobs::give_a_place(const Job& job, Errand errand) {
   Stay& stay = stays_.at(job.record().number());
   stay.errand = errand;
   stay.repair_deadline = context_.runtime.now() + kRepairTime;
@@ -125,7 +124,7 @@ void OpenJobs::give_a_place(const Job& job, Job::Errand errand) {
 
 // A job that has done one errand goes on to the next only if that has a place for it.
 bool OpenJobs::stays_open(const Job& job) {
-  const std::optional<Job::Errand> errand = job.errand();
+  const std::optional<Errand> errand = job.image().errand();
   if (!errand) return is_in_line(job);
   const Stay& stay = stays_.at(job.record().number());
   if (errand != stay.errand && has_a_place_for(*errand)) give_a_place(job, *errand);
@@ -138,8 +137,8 @@ void OpenJobs::close_some() {
   weights_.clear();
   for (const auto& [number, job] : open_) {
     if (job->has_ended() && job->is_tracing()) {
-      give_a_place(*job, Job::Errand::kRetrace);
-    } else if (const std::optional<Job::Errand> errand = stays_.at(number).errand) {
+      give_a_place(*job, Errand::kRetrace);
+    } else if (const std::optional<Errand> errand = stays_.at(number).errand) {
       weights_[*errand] += weight_of(*job, *errand);
     }
   }
@@ -182,9 +181,9 @@ void OpenJobs::audit_some() {
     auto& [number, job] = *--next;
     cursor_ = number;
     if (job.is_open()) continue;
-    if (job.place() < first_accounted_) job.summarize_accounts();
+    if (job.place() < first_accounted_) job.accounts().summarize();
     audit(job);
-    const std::optional<Job::Errand> errand = job.errand();
+    const std::optional<Errand> errand = job.image().errand();
     if (!errand || !has_a_place_for(*errand)) continue;
     const auto retry = retry_at_.find(number);
     if (retry != retry_at_.end() && context_.runtime.now() < retry->second) continue;
@@ -197,7 +196,7 @@ void OpenJobs::audit_some() {
 const Patches* OpenJobs::patches_for(const std::string& view) const {
   const Job* newest = nullptr;
   for (const auto& [number, job] : open_) {
-    if (!job->was_ever_dealt() || job->view() != view) continue;
+    if (!job->frame().was_ever_dealt() || job->frame().view() != view) continue;
     if (newest == nullptr || job->place() > newest->place()) newest = job;
   }
   if (newest != nullptr) return &newest->film().patches();

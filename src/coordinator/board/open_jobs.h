@@ -34,16 +34,17 @@ class OpenJobs {
   const Patches* patches_for(const std::string& view) const;
 
  private:
+  using Errand = KeptImage::Errand;
   struct Stay {
     Instant last_used;
     Instant repair_deadline;
-    std::optional<Job::Errand> errand;  // That for which it has a place.
+    std::optional<Errand> errand;  // That for which it has a place.
   };
 
   void open(Job& job);
   void close(Job& job);
-  bool has_a_place_for(Job::Errand errand) const;
-  void give_a_place(const Job& job, Job::Errand errand);
+  bool has_a_place_for(Errand errand) const;
+  void give_a_place(const Job& job, Errand errand);
   bool stays_open(const Job& job);
   void close_some();
   uint32_t find_first_accounted() const;
@@ -60,7 +61,7 @@ class OpenJobs {
   std::map<uint32_t, Instant> retry_at_;
   uint32_t first_accounted_ = 0;  // Jobs before this place keep only the sums of their accounts.
   uint32_t cursor_ = 0;           // The last job audited. The audit goes from new jobs to old.
-  std::map<Job::Errand, uint64_t> weights_;            // Of the jobs that have places.
+  std::map<Errand, uint64_t> weights_;                 // Of the jobs that have places.
   int64_t tiles_left_ = 0;                             // What is left of this tick's budget.
   std::deque<std::pair<std::string, Patches>> views_;  // Closed jobs' patches, newest first.
 };

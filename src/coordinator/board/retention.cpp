@@ -24,7 +24,7 @@ uint64_t tiles_of(const Job& job) { return never_started(job) ? 0 : job.record()
 bool holds_no_room(const Job& job) { return !job.has_ended() && job.room().is_too_large; }
 // Whether the workers must keep its tiles, or be ready to.
 bool is_on_workers(const Job& job) {
-  return !job.is_stored() && (!holds_no_room(job) || job.is_on_disks());
+  return !job.image().is_stored() && (!holds_no_room(job) || job.image().is_on_disks());
 }
 
 uint64_t leader_bytes_of(uint64_t tiles, bool has_ended) {
@@ -99,8 +99,8 @@ std::vector<uint32_t> Retention::images_in_the_way() {
   uint64_t tiles = 0;
   uint64_t tiles_in_use = 0;
   for (const auto& [number, job] : jobs_) {
-    if (!job.has_ended() || job.is_on_disks()) tiles += tiles_of(job);
-    if (!job.is_on_disks() || !job.is_stored() || !job.can_close()) continue;
+    if (!job.has_ended() || job.image().is_on_disks()) tiles += tiles_of(job);
+    if (!job.image().is_on_disks() || !job.image().is_stored() || !job.can_close()) continue;
     (job.is_open() ? in_use : cached).push_back(&job);
     if (job.is_open()) tiles_in_use += tiles_of(job);
   }
@@ -215,9 +215,11 @@ void Retention::check_room_for(const pb::JobRecord& record,
   };
   std::vector<Tenant> tenants;
   for (const auto& [number, job] : jobs_) {
-    Tenant tenant{job.record().artist(), bytes_of(job),          std::nullopt,
-                  stated.keep_images,    tiles_of(job),          job.awaits_the_store(),
-                  is_on_workers(job),    job.is_for_the_store(), follows(record, job)};
+    Tenant tenant{job.record().artist(), bytes_of(job),
+                  std::nullopt,          stated.keep_images,
+                  tiles_of(job),         job.awaits_the_store(),
+                  is_on_workers(job),    job.image().is_for_the_store(),
+                  follows(record, job)};
     if (holds_no_room(job)) tenant.image_bytes -= image_bytes(job);
     if (job.has_ended()) {
       tenant.kept_for = kept_for(job);
@@ -260,7 +262,7 @@ void Retention::check_disks_for(const pb::JobRecord& record, uint64_t bytes,
     if (backlogs.by_artist.contains(record.artist()) && !takes_its_place)
       own = backlogs.by_artist.at(record.artist());
     for (const auto& [number, job] : jobs_) {
-      if (!job.has_ended() || job.is_for_the_store() || !job.is_on_disks() ||
+      if (!job.has_ended() || job.image().is_for_the_store() || !job.image().is_on_disks() ||
           kept_for(job) == Duration{})
         continue;
       kept += image_bytes(job) / 2;
@@ -339,11 +341,11 @@ std::vector<uint32_t> Retention::review() {
       context_.store.exists() ? tiles_of_the_whole_farm() : most.tiles;
   std::vector<uint32_t> expired;
   for (const Job* job : ended) {
-    const bool has_room = jobs_.size() - expired.size() <= most.jobs / 2 &&
-                          bytes <= most.image_bytes / 2 && tiles <= most.tiles / 2 &&
-                          leader_bytes <= most.leader_bytes &&
-                          (job->is_for_the_store() || worker_tiles <= most_worker_tiles / 2);
-    if (has_room && !job->record().transient() && !job->holds_up_a_drain()) continue;
+    const bool has_room =
+        jobs_.size() - expired.size() <= most.jobs / 2 && bytes <= most.image_bytes / 2 &&
+        tiles <= most.tiles / 2 && leader_bytes <= most.leader_bytes &&
+        (job->image().is_for_the_store() || worker_tiles <= most_worker_tiles / 2);
+    if (has_room && !job->record().transient() && !job->image().holds_up_a_drain()) continue;
     bytes -= bytes_of(*job);
     leader_bytes -= leader_bytes_of(*job);
     if (is_on_workers(*job)) worker_tiles -= tiles_of(*job);
@@ -359,9 +361,9 @@ std::vector<uint32_t> Retention::review() {
 // Whether it is worth expiring for the sake of the workers that are up. An image that the store is
 // yet to take is not, while others may be booting.
 bool Retention::frees_room(const Job& job, bool are_some_booting) const {
-  if (!context_.store.exists()) return job.is_at_hand();
-  if (!job.is_for_the_store()) return job.is_on_disks() || job.is_at_hand();
-  return job.is_at_hand() && !job.is_stored() && !are_some_booting;
+  if (!context_.store.exists()) return job.image().is_at_hand();
+  if (!job.image().is_for_the_store()) return job.image().is_on_disks() || job.image().is_at_hand();
+  return job.image().is_at_hand() && !job.image().is_stored() && !are_some_booting;
 }
 
 // Adds to `expired` the oldest of the `old` jobs, if the workers that are left are short of room:
@@ -393,7 +395,8 @@ void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>&
   uint64_t freeable = 0;
   uint64_t tiles = 0;
   for (const auto& [number, job] : jobs_) {
-    if (!going.contains(number) && is_on_workers(job) && (!job.has_ended() || job.is_at_hand()))
+    if (!going.contains(number) && is_on_workers(job) &&
+        (!job.has_ended() || job.image().is_at_hand()))
       tiles += tiles_of(job);
   }
   const bool are_some_booting = workers_expected(kBootingTime).size() > workers.size();

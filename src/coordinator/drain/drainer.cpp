@@ -176,7 +176,7 @@ std::string Drainer::need_for(WorkerNumber worker) {
   size_t regions = 0;
   size_t tiles = 0;
   for (const auto& entry : library_.scenes()) regions += entry.second.count_relying_on(worker);
-  for (const auto& entry : board_.jobs()) tiles += entry.second.count_relying_on(worker);
+  for (const auto& entry : board_.jobs()) tiles += entry.second.image().count_relying_on(worker);
   if (regions + tiles > 0)
     return fmt::format("{} regions and {} tiles are still to be copied", regions, tiles);
 

@@ -49,7 +49,7 @@ void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
     if (report.tiles(i) >= tiles_.size() || report.samples(i) > samples_) continue;
     tiles_[report.tiles(i)].copies.push_back({worker, report.samples(i)});
     reported.push_back(report.tiles(i));
-    if (report.samples(i) == samples_) ++final_states_;
+    if (is_final(report.samples(i))) ++final_states_;
   }
   states_ += reported.size();
 }
@@ -94,7 +94,7 @@ void FilmLedger::deal() {
   const std::vector<WorkerNumber> dealt = patches_.deal(homes);
   for (size_t place = 0; place < dealt.size(); ++place) {
     Tile& tile = tiles_[patches_.order()[place]];
-    if (best_count(tile) == samples_ || tile.keepers[0] == dealt[place]) continue;
+    if (is_final(best_count(tile)) || tile.keepers[0] == dealt[place]) continue;
     CopySet keepers;
     keepers.push_back(dealt[place]);
     for (uint32_t i = tile.keepers.contains(dealt[place]) ? 0 : 1; i < tile.keepers.size(); ++i) {
@@ -125,7 +125,7 @@ CopySet FilmLedger::choose_keepers(uint32_t place, bool wait_for_the_absent) con
            (recorded_[index] == 0 ||
             std::ranges::count(tiles_[index].copies, Copy{worker, recorded_[index]}) > 0);
   };
-  if (recorded_[index] < samples_ || best < samples_) {
+  if (!is_final(recorded_[index]) || !is_final(best)) {
     thing.reluctance = [this, &tile](WorkerNumber worker) {
       const int degree =
           (shunned_.contains(worker) ? 2 : 0) + (membership_.is_relieved(worker) ? 1 : 0);
@@ -157,7 +157,7 @@ CopySet FilmLedger::choose_keepers(uint32_t place, bool wait_for_the_absent) con
   // An old state is no reason to give the later ones to a stranger.
   const auto first =
       std::ranges::find_if(incumbents, std::bind_front(&Membership::can_write, &membership_));
-  if (!wait_for_the_absent && best < samples_ && first != incumbents.end()) {
+  if (!wait_for_the_absent && !is_final(best) && first != incumbents.end()) {
     const auto is_a_stranger = [&](WorkerNumber one) {
       return !tile.keepers.contains(one) && !membership_.ring().are_neighbours(*first, one);
     };
@@ -259,7 +259,7 @@ void FilmLedger::settle_keepers(std::vector<WorkerNumber>& stand_ins) {
       // cancelled is on two pairs, and must not be left with one of each.
       tile.has_spares =
           ranked.size() > best.size() && membership_.leaving().empty() &&
-          (recorded_[index] == samples_ || membership_.ring().are_neighbours(best[0], best[1]));
+          (is_final(recorded_[index]) || membership_.ring().are_neighbours(best[0], best[1]));
     }
     for (const WorkerNumber keeper : tile.keepers) {
       if (best.contains(keeper) || !membership_.can_write(keeper)) continue;
@@ -293,7 +293,7 @@ std::set<WorkerNumber> FilmLedger::laggards(bool blames_sources) const {
   for (uint32_t index = 0; index < tiles_.size(); ++index) {
     const Tile& tile = tiles_[index];
     const Copy best = best_copy(tile, [](WorkerNumber) { return true; });
-    if (is_stored(index) || (recorded_[index] == samples_ && best.samples == samples_)) continue;
+    if (is_stored(index) || (is_final(recorded_[index]) && is_final(best.samples))) continue;
     const auto lacks_it = [&](WorkerNumber keeper) {
       return best.samples > 0 && std::ranges::count(tile.copies, Copy{keeper, best.samples}) == 0;
     };
@@ -430,8 +430,7 @@ size_t FilmLedger::count_relying_on(WorkerNumber worker, bool may_have_any) cons
 }
 
 bool FilmLedger::has_every_final_state() const {
-  return std::ranges::all_of(tiles_,
-                             [&](const Tile& tile) { return best_count(tile) == samples_; });
+  return std::ranges::all_of(tiles_, [&](const Tile& tile) { return is_final(best_count(tile)); });
 }
 
 double FilmLedger::share_done(const std::vector<uint32_t>& counts) const {
@@ -449,7 +448,7 @@ FilmLedger::Copy FilmLedger::inheritance(const FilmLedger* refined, uint32_t til
   const auto anyone = [](WorkerNumber) { return true; };
   Copy theirs = refined->best_copy(refined->tiles_.at(tile), anyone);
   // Samples can be traced again, so no keeper waits for a store that is in trouble.
-  if (theirs.samples < refined->samples_ && refined->is_stored(tile) &&
+  if (!refined->is_final(theirs.samples) && refined->is_stored(tile) &&
       refined->stored_->can_be_read())
     theirs = {kNoWorker, refined->samples_};
   return theirs.samples > best_count(tiles_[tile]) ? theirs : Copy{};
@@ -485,7 +484,7 @@ std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) cons
     if (first == kNoWorker) continue;
     Backlog& backlog = backlogs[first];
     backlog.patch_paths += grid_.rect(index).area() * samples_;
-    if (count == samples_) continue;
+    if (is_final(count)) continue;
     backlog.paths += grid_.rect(index).area() * (samples_ - count);
     const uint32_t pass = pass_of(count, samples_);
     if (pass < backlog.pass) std::tie(backlog.pass, backlog.tiles_in_pass) = std::pair(pass, 0);

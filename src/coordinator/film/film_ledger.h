@@ -27,7 +27,7 @@ class FilmLedger {
   // While the store is out of reach, the workers keep up whatever copies they have.
   bool is_left_to_the_store(uint32_t tile) const {
     return is_stored(tile) &&
-           (!stored_->is_out_of_reach() || recorded_[tile] < samples_ || holders(tile).empty());
+           (!stored_->is_out_of_reach() || !is_final(recorded_[tile]) || holders(tile).empty());
   }
   // Returns an empty address unless the tile's pack is known.
   Address address_in_store(uint32_t tile) const {
@@ -82,6 +82,8 @@ class FilmLedger {
   // if that is a change. Unless they `are_only_slow`, their open units are not waited for.
   bool shun(std::set<WorkerNumber> workers, bool are_only_slow = false);
 
+  // Whether a tile with that count is final. Nothing else in the leader decides that.
+  bool is_final(uint32_t count) const { return count == samples_; }
   const std::vector<uint32_t>& recorded() const { return recorded_; }
   // Returns each tile's highest count that is synced on enough workers, or else its recorded count.
   std::vector<uint32_t> recordable() const;

@@ -38,7 +38,7 @@ void FilmLedger::publish(const FilmLedger* refined, uint64_t revision, bool is_t
   for (const uint32_t index : patches_.order()) {
     Tile& tile = tiles_[index];
     promise_room(tile);
-    const pb::TilePlan::Yield yield = review_move(index, is_traced && counts[index] < samples_);
+    const pb::TilePlan::Yield yield = review_move(index, is_traced && !is_final(counts[index]));
     const bool has_spares = std::exchange(tile.has_spares, false);
     const Copy inherited = inheritance(refined, index);
     const bool inherits = inherited.samples > 0;

@@ -127,7 +127,7 @@ void Scheduler::charge(const std::map<uint32_t, Job*>& jobs) {
   std::erase_if(effort_by_scene_,
                 [&](const auto& entry) { return !library_.scenes().contains(entry.first); });
   for (const auto& [number, job] : jobs) {
-    const Effort effort = job->take_unpaid_effort();
+    const Effort effort = job->accounts().take_unpaid_effort();
     effort_by_scene_[job->record().scene()] += effort;
     const double work = effort.thread_seconds / all_threads;
     if (work > 0) fair_share_.charge(job->record().artist(), work);
@@ -157,7 +157,8 @@ std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting) const {
 double Scheduler::cost_of_a_path(const Job& job, double threads) const {
   const auto scene = effort_by_scene_.find(job.record().scene());
   const Effort effort = scene != effort_by_scene_.end() ? scene->second : Effort{};
-  return seconds_a_path(job.effort(), seconds_a_path(effort, kUsualSecondsAPath, threads), threads);
+  return seconds_a_path(job.accounts().effort(),
+                        seconds_a_path(effort, kUsualSecondsAPath, threads), threads);
 }
 
 double Scheduler::backlog(const std::map<uint32_t, Job*>& jobs) const {
@@ -246,14 +247,15 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
       continue;
     }
     job.set_tracing(true, "");
-    starts_.try_emplace(number, Start{job.effort().thread_seconds, job.film().progress()});
+    starts_.try_emplace(number,
+                        Start{job.accounts().effort().thread_seconds, job.film().progress()});
     lineup.push_back(number);
     if (places_[place].is_brief) brief.push_back(number);
     size_t& first = first_places.try_emplace(job.record().scene(), place).first->second;
     if (places_[first].is_brief && !places_[place].is_brief) first = place;
   }
   for (auto& [id, scene] : library_.scenes()) {
-    if (first_places.contains(id)) scene.set_view(line_[first_places.at(id)]->view());
+    if (first_places.contains(id)) scene.set_view(line_[first_places.at(id)]->frame().view());
     scene.set_traced(first_places.contains(id));
   }
   if (lineup == lineup_ && brief == brief_) return;
@@ -268,7 +270,8 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
 // is, jobs cannot preempt each other for ever without progress.
 bool Scheduler::may_stop(const Job& job) const {
   const Start& start = starts_.at(job.record().number());
-  return job.effort().thread_seconds - start.thread_seconds < kSlightSeconds * threads() ||
+  return job.accounts().effort().thread_seconds - start.thread_seconds <
+             kSlightSeconds * threads() ||
          has_progress(job);
 }
 

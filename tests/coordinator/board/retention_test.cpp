@@ -61,7 +61,7 @@ class RetentionTest : public ::testing::Test {
   }
 
   std::vector<uint32_t> review() {
-    for (auto& entry : jobs_) entry.second.audit();
+    for (auto& entry : jobs_) entry.second.image().audit();
     return retention_.review();
   }
 
@@ -96,14 +96,14 @@ TEST_F(RetentionTest, ADrainWaitsForACancelledJobsLostTileUntilThatJobHasHadItsT
   workers_.get().set_draining(0, true);
   workers_.run_for(1s);
   EXPECT_THAT(review(), IsEmpty());
-  EXPECT_EQ(job.count_relying_on(0), 0);
+  EXPECT_EQ(job.image().count_relying_on(0), 0);
 
   workers_.heartbeat(0).set_has_unreadable_tiles(true);
   workers_.run_for(1s);
-  EXPECT_EQ(job.count_relying_on(0), 1);
+  EXPECT_EQ(job.image().count_relying_on(0), 1);
   job.close();
   EXPECT_THAT(review(), IsEmpty());
-  EXPECT_EQ(job.count_relying_on(0), 1);
+  EXPECT_EQ(job.image().count_relying_on(0), 1);
   workers_.run_for(5min);
   EXPECT_THAT(review(), ElementsAre(1));
   workers_.get().set_draining(0, false);

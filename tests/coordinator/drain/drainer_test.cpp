@@ -87,11 +87,11 @@ TEST(Drainer, AFailingDiskMayStillHaveTheSecondCopyOfATile) {
   ASSERT_EQ(job.film().recorded()[0], 4);
 
   job.hear(0, {});
-  EXPECT_EQ(job.count_relying_on(0), 0);
+  EXPECT_EQ(job.image().count_relying_on(0), 0);
   leader.workers.get()[0].cannot_write = true;
-  EXPECT_EQ(job.count_relying_on(0), 1);
+  EXPECT_EQ(job.image().count_relying_on(0), 1);
   job.hear(2, report);
-  EXPECT_EQ(job.count_relying_on(0), 0);
+  EXPECT_EQ(job.image().count_relying_on(0), 0);
 }
 
 }  // namespace
