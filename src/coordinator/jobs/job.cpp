@@ -31,7 +31,7 @@ std::vector<BlobId> held_by(const pb::JobRecord& record, const StoreCatalog& sto
 }
 
 Shot recorded_shot(const pb::JobRecord& record) {
-  if (record.format() > kFormatWithLaterKeys) throw BadInput("its record is of a later format");
+  if (record.format() > kLatestJobFormat) throw BadInput("its record is of a later format");
   if (record.film_format() != FilmLayout::kFormat)
     throw BadInput("its tiles are of another format");
   Shot shot = parse_recorded_shot(record.bare_shot(), "its shot");
@@ -74,10 +74,8 @@ void Job::open() {
     take(recorded_shot(record()));
   } catch (const BadInput& error) {
     take(stand_in_shot(record()));  // The board has decoded the counts of so many tiles.
-    unreadable_ = fmt::format(
-        "this version of Ferry cannot read it ({:.300}); go back to the version that took it, or "
-        "submit it again",
-        error.what());
+    unreadable_ = fmt::format("this version of Ferry cannot read it ({:.300}); submit it again",
+                              error.what());
   }
   all_recorded_at_ = 0;
   image_.open(frame_->film(), [this] {

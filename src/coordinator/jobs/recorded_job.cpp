@@ -23,8 +23,6 @@ void RecordedJob::intend_ending(pb::JobRecord::Ending ending) {
   FERRY_ASSERT(!is_ending());
   FERRY_ASSERT(ending != pb::JobRecord::DONE || has_all_samples(intended_));
   intended_.set_ending(ending);
-  // Its image needs only the bare shot.
-  if (intended_.format() == kFormatWithLaterKeys) intended_.set_format(kRecordFormat);
   intended_.set_ending_order(context_.farm.next_ending());
   intended_.set_ended_by(context_.clock.read());
   intended_.set_ended_at(context_.runtime.unix_seconds());
