@@ -67,10 +67,10 @@ def main():
     parser.add_argument("scene", help="one that the Ferry farm holds")
     parser.add_argument("shot", type=pathlib.Path, help="a shot file, with keys")
     parser.add_argument("frames", help="such as 1-24")
-    parser.add_argument("output", help="with #### for the frame's number")
+    parser.add_argument("output", help="with ####, %%04d or $F4 for the frame's number")
     parser.add_argument("--show", required=True, help="OpenCue's")
     arguments = parser.parse_args()
-    if "#" not in arguments.output:
+    if not set(arguments.output) & set("#@%$<"):
         parser.error("every frame would be written to one file; put #### in its name")
     command = task_command(arguments.scene, arguments.shot, arguments.output)
     launch(arguments.show, shot_name(arguments.shot), arguments.frames, command)

@@ -24,15 +24,16 @@ void bake(const BakeCommandOptions& options) {
   const auto start = std::chrono::steady_clock::now();
   const std::vector<std::filesystem::path> files(options.files.begin(), options.files.end());
   for (const std::filesystem::path& file : files) check_import_options(file, options.import);
+  const std::string output = numbered(options.output, options.import.frame);
   Warnings warnings;
-  const BlobId id = bake_files(files, options.output, options.bake, warnings, options.import);
+  const BlobId id = bake_files(files, output, options.bake, warnings, options.import);
   const std::chrono::duration<double> elapsed = std::chrono::steady_clock::now() - start;
   print_warnings(warnings);
 
-  const SceneFolder scene(options.output);
+  const SceneFolder scene(output);
   const SceneIndex& index = *scene.index();
   print_note("Baked {} into {} in {}: {} triangles, {} instances, {}. Its id is {}.\n",
-             scene.name(), options.output, format_duration(elapsed.count()),
+             scene.name(), output, format_duration(elapsed.count()),
              format_count(static_cast<double>(index.counts().triangles)),
              format_count(static_cast<double>(index.counts().instances)),
              format_size(index.geometry_bytes() + index.texture_bytes()), id.hex());

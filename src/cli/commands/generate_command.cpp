@@ -6,6 +6,7 @@
 #include "cli/commands/farm_scenes.h"
 #include "cli/options/farm_option.h"
 #include "cli/options/options.h"
+#include "cli/options/output_names.h"
 #include "cli/output/progress_bar.h"
 #include "client/bake/farm_bake.h"
 #include "harbor/plan/harbor_plan.h"
@@ -20,6 +21,7 @@ struct GenerateOptions {
   std::string name;
   FarmOption farm;
   HarborOptions harbor;
+  OutputFrame time;  // The harbor's frame, if --time was given.
   ThreadsOption threads;
 };
 
@@ -49,14 +51,15 @@ ScenePart make_all_parts(const Harbor& harbor, BlobSink& blobs, int threads) {
 }
 
 void generate_to_folder(const GenerateOptions& options) {
+  const std::string output = numbered(options.output, options.time);
   const Harbor harbor(options.harbor);
-  SceneFolderWriter folder(options.output);
+  SceneFolderWriter folder(output);
   ScenePart whole;
   options.threads.run([&] { whole = make_all_parts(harbor, folder, options.threads.count()); });
   const SceneCounts counts = whole.counts;
   const size_t regions = whole.regions.size();
   const BlobId id = folder.commit(options.scene, harbor.describe(std::move(whole)));
-  fmt::print("{}\n", describe_scene(options.output, counts.triangles, regions, id.hex()));
+  fmt::print("{}\n", describe_scene(output, counts.triangles, regions, id.hex()));
 }
 
 void generate_on(FarmClient& farm, std::unique_ptr<HarborPlan> plan,
@@ -133,8 +136,9 @@ void add_generate_command(CLI::App& program) {
       "Add an animation's furry crowd, woods, smoke and cloud, which grow with the size");
   add_parsed_option(
       command, "--time",
-      [&harbor](const std::string& text) {
+      [&harbor, &time = options->time](const std::string& text) {
         harbor.frame = static_cast<uint32_t>(parse_whole_number(text, 0, kLastHarborFrame));
+        time = harbor.frame;
       },
       "The production's frame, at 24 a second (default: 0)")
       ->type_name("N")

@@ -21,7 +21,7 @@ struct JobOptions {
 
 void preview(const JobOptions& options, const std::string& output,
              const FinishingOptions& finishing) {
-  check_writable(output);
+  check_writable(numbered(output, std::nullopt));
   finishing.check(output);
   FarmClient farm = options.farm.connect();
   const pb::JobInfo job = look_up_job(farm, options.job);

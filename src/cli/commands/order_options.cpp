@@ -20,7 +20,7 @@ void OrderOptions::add_to(CLI::App& command) {
   farm_.add_to(command);
 }
 
-FarmClient OrderOptions::connect(const FramesOption& frames) const {
+FarmClient OrderOptions::connect(const std::vector<OutputFrame>& frames) const {
   delivery_.check_outputs(frames);
   return farm_.connect(detach_ ? FarmOption::Waiting::kForAWhile : FarmOption::Waiting::kForEver);
 }
@@ -51,7 +51,7 @@ uint32_t OrderOptions::place(FarmClient& farm, pb::SubmitRequest request,
 }
 
 void OrderOptions::await(FarmClient& farm, uint32_t job, FarmClient::Clock::time_point submitted,
-                         FrameNumber frame) const {
+                         OutputFrame frame) const {
   if (!detach_) delivery_.of(frame).await(farm, farm_, job, submitted);
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "cli/options/artist_option.h"
+#include "cli/options/frames_option.h"
 #include "cli/output/delivery.h"
 #include "client/uploads.h"
 
@@ -13,7 +14,7 @@ class OrderOptions {
   void add_to(CLI::App& command);
 
   // Also checks that the outputs can be written.
-  FarmClient connect(const FramesOption& frames = {}) const;
+  FarmClient connect(const std::vector<OutputFrame>& frames = {std::nullopt}) const;
   const FarmOption& farm() const { return farm_; }
   const FinishingOptions& finishing() const { return delivery_.finishing(); }
   bool detaches() const { return detach_; }
@@ -25,7 +26,7 @@ class OrderOptions {
   uint32_t place(FarmClient& farm, pb::SubmitRequest request, std::span<const Bytes> images,
                  FrameNumber frame = {}) const;
   void await(FarmClient& farm, uint32_t job, FarmClient::Clock::time_point submitted,
-             FrameNumber frame = {}) const;
+             OutputFrame frame = {}) const;
 
  private:
   Delivery delivery_;

@@ -120,7 +120,8 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   const uint64_t peak = peak_resident_bytes();
   const uint64_t loading_peak = peak > earlier_peak && !loading_bytes ? peak : 0;
   if (!loading_bytes) loading_bytes = loading_peak - min(loading_peak, before);
-  const std::string output = numbered(options.output, number);
+  const OutputFrame time = time_of(options.import, number);
+  const std::string output = numbered(options.output, time);
   options.finishing.check(output, frame.shot.color_space);
   const uint64_t finishing = options.finishing.least_bytes(frame.shot.window());
   reference.require_room_for(frame, loading_peak, finishing);
@@ -131,7 +132,7 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   malloc_trim(0);  // The tracers have ended, and writing needs their room.
   options.finishing.write(result.image, output, reference.leave_room(finishing));
   if (!options.stats.empty())
-    write_stats(result, seconds_since(start), numbered(options.stats, number));
+    write_stats(result, seconds_since(start), numbered(options.stats, time));
   const PixelRect window = frame.shot.window();
   print_note("Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
              window.height(), frame.shot.samples, format_duration(seconds_since(start)),
@@ -145,7 +146,7 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
 void render(const RenderOptions& options) {
   Clock::time_point start = Clock::now();
   check_import_options(options.scene, options.import);
-  options.frames.check_outputs(options.output, options.stats);
+  check_outputs(options.output, options.stats, options.frames.times(options.import));
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
   const std::vector<FrameNumber>& frames = options.frames.frames();

@@ -118,7 +118,7 @@ uint32_t push_and_place(FarmClient& farm, FrameScenes& scenes, FrameNumber frame
 void submit(const SubmitOptions& options) {
   check_import_options(options.scene, options.import);
   Clock::time_point start = Clock::now();
-  FarmClient farm = options.order.connect(options.frames);
+  FarmClient farm = options.order.connect(options.frames.times(options.import));
   FrameScenes scenes(farm, options);
   struct Placed {
     FrameNumber frame;
@@ -127,7 +127,8 @@ void submit(const SubmitOptions& options) {
   };
   std::deque<Placed> placed;
   const auto deliver_oldest = [&] {
-    options.order.await(farm, placed.front().job, placed.front().at, placed.front().frame);
+    options.order.await(farm, placed.front().job, placed.front().at,
+                        time_of(options.import, placed.front().frame));
     placed.pop_front();
   };
   const std::vector<FrameNumber>& frames = options.frames.frames();

@@ -1,10 +1,8 @@
 #include "cli/options/frames_option.h"
 
 #include <algorithm>
-#include <filesystem>
 
 #include "base/error.h"
-#include "base/system/file.h"
 #include "cli/options/options.h"
 
 namespace ferry {
@@ -57,19 +55,8 @@ ImportOptions at_frame(ImportOptions options, FrameNumber frame) {
   return options;
 }
 
-std::string numbered(std::string path, FrameNumber frame) {
-  if (!frame || path.find('#') == std::string::npos) return path;
-  std::filesystem::path whole;
-  for (std::string part : std::filesystem::path(path)) {
-    std::error_code ignored;
-    const size_t last = part.rfind('#');
-    if (last != std::string::npos && !std::filesystem::is_directory(whole / part, ignored)) {
-      const size_t first = part.find_last_not_of('#', last) + 1;
-      part.replace(first, last + 1 - first, fmt::format("{:0{}}", *frame, last + 1 - first));
-    }
-    whole /= part;
-  }
-  return whole;
+OutputFrame time_of(const ImportOptions& given, FrameNumber frame) {
+  return frame ? OutputFrame(frame) : given.frame;
 }
 
 void FramesOption::add_to(CLI::App& command) {
@@ -77,38 +64,15 @@ void FramesOption::add_to(CLI::App& command) {
       command, "--frames", [this](const std::string& text) { frames_ = parse_frames(text); },
       "Render these frames of an animated source file, or of a shot with keys, such as 1-24, "
       "1-99x2 or 1,12,24. Each frame's "
-      "number replaces #### in the names of the files")
+      "number replaces ####, %04d, $F4 or <F4> in the names of the files")
       ->type_name("LIST");
 }
 
-void FramesOption::check_outputs(const std::string& image, const std::string& stats) const {
-  if (!image.empty()) check_output(image);
-  if (!stats.empty()) check_output(stats);
-  if (image.empty() || stats.empty()) return;
-  const auto place = [&](const std::string& path) {
-    return std::filesystem::weakly_canonical(
-        std::filesystem::absolute(numbered(path, frames_.front())));
-  };
-  if (place(image) == place(stats))
-    throw BadInput("{}: --stats would replace the image; name another file", stats);
-}
-
-void FramesOption::check_output(const std::string& path) const {
-  if (frames_.size() > 1 && numbered(path, frames_[0]) == numbered(path, frames_[1])) {
-    throw BadInput("{}: every frame would be written here; put #### where its number is to go",
-                   path);
-  }
-  if (!frames_.front() &&
-      std::filesystem::path(path).filename().string().find("##") != std::string::npos) {
-    throw BadInput("{}: without --frames there is no number to put for the #s", path);
-  }
-  std::optional<std::filesystem::path> checked;
-  for (const FrameNumber frame : frames_) {
-    const std::filesystem::path file = numbered(path, frame);
-    if (file.parent_path() == checked) break;  // The folder has no number.
-    check_writable(file);
-    checked = file.parent_path();
-  }
+std::vector<OutputFrame> FramesOption::times(const ImportOptions& given) const {
+  std::vector<OutputFrame> times;
+  times.reserve(frames_.size());
+  for (const FrameNumber frame : frames_) times.push_back(time_of(given, frame));
+  return times;
 }
 
 }  // namespace ferry

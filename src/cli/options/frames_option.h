@@ -5,6 +5,7 @@
 #include <string>
 #include <vector>
 
+#include "cli/options/output_names.h"
 #include "import/importer.h"
 
 namespace ferry {
@@ -23,13 +24,10 @@ class FramesOption {
 
   // One still, if the option was not given.
   const std::vector<FrameNumber>& frames() const { return frames_; }
-  // Throws now what would otherwise be found only after a frame is rendered. Either name may be
-  // empty.
-  void check_outputs(const std::string& image, const std::string& stats) const;
+  // The `time_of` each frame.
+  std::vector<OutputFrame> times(const ImportOptions& given) const;
 
  private:
-  void check_output(const std::string& path) const;
-
   std::vector<FrameNumber> frames_ = {std::nullopt};
 };
 
@@ -37,8 +35,8 @@ class FramesOption {
 std::vector<FrameNumber> parse_frames(std::string_view text);
 // A source file is read at that frame, unless --time has fixed another.
 ImportOptions at_frame(ImportOptions options, FrameNumber frame);
-// Replaces the last run of '#' in each part of the path with the frame's number, padded with zeros
-// to the same length. A folder that exists as it is written keeps its name.
-std::string numbered(std::string path, FrameNumber frame);
+// Returns the time at which a shot's keys are taken, and that numbers the outputs: the frame of a
+// sequence, or the --time of a still.
+OutputFrame time_of(const ImportOptions& given, FrameNumber frame);
 
 }  // namespace ferry

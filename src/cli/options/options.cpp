@@ -107,7 +107,8 @@ void add_import_options(CLI::App& command, ImportOptions& options) {
   };
   add_parsed_option(command, "--time", set_time,
                     "Read a USD stage or a glTF file at this frame (default: a stage's first, and "
-                    "glTF's nodes as they are without animation)")
+                    "glTF's nodes as they are without animation). It also replaces #### in the "
+                    "names of the outputs")
       ->type_name("N");
   command.add_option("--animation", options.animation, "Play only this animation of a glTF file")
       ->type_name("NAME");

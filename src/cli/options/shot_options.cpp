@@ -53,11 +53,6 @@ std::string text_in(const std::string& path) {
   return std::move(text).str();
 }
 
-// The keys of a still are taken at the time of its source.
-std::optional<double> time_of_keys(const ImportOptions& given, FrameNumber frame) {
-  return frame ? std::optional<double>(frame) : given.frame;
-}
-
 bool names_a_file(const std::string& choice, std::span<const NamedShot> scene_shots) {
   return is_like_a_file(choice) && std::ranges::count(scene_shots, choice, &NamedShot::name) == 0;
 }
@@ -181,7 +176,7 @@ ImportOptions ShotOptions::import_options_for(const ShotText& text, const Import
   const bool is_held = given.frame && frame && text.has_moves();
   options.forgoes_vectors = is_held || text.blurs_by_hand();
   if (is_held) return options;
-  const std::optional<double> time = time_of_keys(given, frame);
+  const std::optional<double> time = time_of(given, frame);
   options.shutter = text.shutter_at(time);
   options.needs_vectors = !(options.shutter > 0) && !options.forgoes_vectors &&
                           (aovs_ ? aovs_->motion : text.asks_for_vectors(time));
@@ -208,7 +203,7 @@ ShotText::Laying ShotOptions::laying(const ImportOptions& given, FrameNumber fra
     warnings.require_allowed(given.allowed, shot_.value_or("the shot"));
     if (warned_of_.insert(place).second) print_note("warning: {}\n", warnings.messages().front());
   };
-  return {.frame = time_of_keys(given, frame),
+  return {.frame = time_of(given, frame),
           .on_lost_motion = on_lost_motion,
           .has_vectors = aovs_ ? std::optional(aovs_->motion) : std::nullopt};
 }

@@ -84,8 +84,8 @@ void Delivery::add_to(CLI::App& command) {
   finishing_.add_to(command);
 }
 
-void Delivery::check_outputs(const FramesOption& frames) const {
-  frames.check_outputs(output_, stats_);
+void Delivery::check_outputs(const std::vector<OutputFrame>& frames) const {
+  ferry::check_outputs(output_, stats_, frames);
   if (!output_.empty()) finishing_.check_colors(output_);
 }
 
@@ -94,7 +94,7 @@ void Delivery::check_denoiser(FarmClient& farm) const {
     Denoiser::installed();
 }
 
-Delivery Delivery::of(FrameNumber frame) const {
+Delivery Delivery::of(OutputFrame frame) const {
   Delivery own = *this;
   own.output_ = numbered(output_, frame);
   own.stats_ = numbered(stats_, frame);

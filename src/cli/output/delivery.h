@@ -3,7 +3,7 @@
 #include "cli/options/display_option.h"
 #include "cli/options/farm_option.h"
 #include "cli/options/finishing_options.h"
-#include "cli/options/frames_option.h"
+#include "cli/options/output_names.h"
 #include "client/jobs.h"
 
 namespace ferry {
@@ -16,12 +16,12 @@ class Delivery {
   void add_to(CLI::App& command);
 
   // Throws now what would otherwise be found only after the render.
-  void check_outputs(const FramesOption& frames = {}) const;
+  void check_outputs(const std::vector<OutputFrame>& frames = {std::nullopt}) const;
   // Throws if the image is to be denoised, and neither this machine nor any worker can do that.
   void check_denoiser(FarmClient& farm) const;
   const FinishingOptions& finishing() const { return finishing_; }
   // Returns a copy that has that frame's number in the names of its files.
-  Delivery of(FrameNumber frame) const;
+  Delivery of(OutputFrame frame) const;
 
   // Shows the job's progress until it is done, then writes what was asked for. `submitted` is when
   // this process began to submit it, if it did.

@@ -1,0 +1,136 @@
+#include "base/frame_pattern.h"
+
+#include <algorithm>
+#include <array>
+#include <cctype>
+#include <charconv>
+#include <optional>
+
+namespace ferry {
+namespace {
+
+using FramePlace = FramePattern::Place;
+
+// Reads the place for a frame's number that starts at one byte of a text, if there is one.
+class FramePlaceReader {
+ public:
+  FramePlaceReader(std::string_view text, size_t start) : text_(text), at_(start), place_{start} {}
+
+  std::optional<FramePlace> read() {
+    const char mark = text_[at_++];
+    const bool is_place = ((mark == '#' || mark == '@') && read_run(mark)) ||
+                          (mark == '%' && read_printf()) || (mark == '$' && read_variable()) ||
+                          (mark == '<' && read_tag());
+    if (!is_place) return std::nullopt;
+    place_.length = at_ - place_.start;
+    return place_;
+  }
+
+ private:
+  // A single mark is text in names such as take#2, icon@2x and ann@home.
+  bool read_run(char mark) {
+    place_.digits = 1 + take_all(mark);
+    if (next() == '.' && byte_at(at_ + 1) == mark) {
+      ++at_;
+      place_.decimals = take_all(mark);
+    }
+    if (place_.digits + place_.decimals > 1) return true;
+    if (mark == '#') return std::isdigit(next()) == 0;
+    return std::isalnum(next()) == 0 && std::isalnum(byte_at(place_.start - 1)) == 0;
+  }
+
+  // Unless it pads with zeros, it is text before a letter, as in 50%denoised and my%20dog.
+  bool read_printf() {
+    const bool pads_with_zeros = next() == '0';
+    const size_t width = take_number();
+    const bool has_precision = take(".");
+    const size_t precision = has_precision ? take_number() : 0;
+    if (take("d") || take("i") || take("u") || take("g")) {
+      place_.digits = std::max(width, byte_at(at_ - 1) == 'g' ? 0 : precision);
+    } else if (has_precision && take("f")) {
+      place_.decimals = precision;
+      place_.digits = width - std::min(width, precision > 0 ? precision + 1 : 0);
+    } else {
+      return false;
+    }
+    return pads_with_zeros || std::isalpha(next()) == 0;
+  }
+
+  // Other variables, such as $FPS, start in the same way.
+  bool read_variable() {
+    const bool has_braces = take("{");
+    if (!take("FF") && !take("F")) return false;
+    place_.digits = take_number();
+    return has_braces ? take("}") : place_.digits > 0 || std::isalpha(next()) == 0;
+  }
+
+  bool read_tag() {
+    if (!take("frame") && !take("Frame") && !take("FF") && !take("F") && !take("f")) return false;
+    place_.digits = take_number();
+    return take(">");
+  }
+
+  // It is zero outside the text.
+  unsigned char byte_at(size_t index) const { return index < text_.size() ? text_[index] : 0; }
+  unsigned char next() const { return byte_at(at_); }
+
+  bool take(std::string_view word) {
+    if (!text_.substr(at_).starts_with(word)) return false;
+    at_ += word.size();
+    return true;
+  }
+
+  size_t take_all(char mark) {
+    const size_t first = at_;
+    while (next() == mark) ++at_;
+    return at_ - first;
+  }
+
+  // Takes two digits at most, so that no pattern asks for an endless name.
+  size_t take_number() {
+    size_t number = 0;
+    for (const size_t end = at_ + 2; at_ < end && std::isdigit(next()) != 0; ++at_)
+      number = 10 * number + (next() - '0');
+    return number;
+  }
+
+  std::string_view text_;
+  size_t at_;
+  FramePlace place_;
+};
+
+std::string padded_frame(double frame, const FramePlace& place) {
+  std::array<char, 512> buffer{};  // Enough for any double without an exponent.
+  const double signless_zero = frame + 0.0;
+  std::string text(
+      buffer.data(),
+      std::to_chars(buffer.begin(), buffer.end(), signless_zero, std::chars_format::fixed).ptr);
+  const size_t digits = std::min(text.find('.'), text.size());
+  if (place.decimals > 0) {
+    if (digits == text.size()) text += '.';
+    text.resize(std::max(text.size(), digits + 1 + place.decimals), '0');
+  }
+  return text.insert(frame < 0 ? 1 : 0, place.digits - std::min(place.digits, digits), '0');
+}
+
+}  // namespace
+
+FramePattern::FramePattern(std::string_view text) : text_(text) {
+  for (size_t at = 0; at < text.size();) {
+    const std::optional<Place> place = FramePlaceReader(text, at).read();
+    if (place) places_.push_back(*place);
+    at += place ? place->length : 1;
+  }
+  // Beside a place that is beyond doubt, a single mark is text.
+  const auto is_single = [](const Place& place) { return place.length == 1; };
+  if (!std::ranges::all_of(places_, is_single)) std::erase_if(places_, is_single);
+}
+
+std::string FramePattern::at(double frame) const {
+  std::string name = text_;
+  for (auto place = places_.rbegin(); place != places_.rend(); ++place)
+    name.replace(place->start, place->length, padded_frame(frame, *place));
+  return name;
+}
+
+}  // namespace ferry

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <string>
+#include <string_view>
+#include <vector>
+
+namespace ferry {
+
+// A file's name or path with places for a frame's number, as other renderers and compositors write
+// them. Any text is a valid pattern, and whatever is not one of these stays as it is:
+//
+//     Four digits        ####   @@@@   %04d   $F4   ${F4}   <F4>   <frame4>
+//     No padding         #      @      %d     $F    ${F}    <F>    <frame>   $FF   <FF>   %g
+//     With two decimals  ####.##       %07.2f
+//
+// Different frames always give different names, because a fractional frame keeps all its decimals.
+// A minus sign takes the place of a digit, as it does in printf.
+class FramePattern {
+ public:
+  explicit FramePattern(std::string_view text);
+
+  bool has_place() const { return !places_.empty(); }
+  // Whether the only place is a single # or @, which may well be part of an ordinary name.
+  bool is_doubtful() const { return places_.size() == 1 && places_[0].length == 1; }
+  // Returns the text with the frame's number in every place. The frame must be finite.
+  std::string at(double frame) const;
+
+  struct Place {
+    size_t start = 0;  // This and `length` are the place's bytes in the text.
+    size_t length = 0;
+    size_t digits = 0;  // The least before the point, and the least after it.
+    size_t decimals = 0;
+  };
+
+ private:
+  std::string text_;
+  std::vector<Place> places_;
+};
+
+}  // namespace ferry

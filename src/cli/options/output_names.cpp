@@ -1,0 +1,66 @@
+#include "cli/options/output_names.h"
+
+#include <filesystem>
+
+#include "base/error.h"
+#include "base/frame_pattern.h"
+#include "base/system/file.h"
+
+namespace ferry {
+namespace {
+
+void check_output(const std::string& path, std::span<const OutputFrame> frames) {
+  if (frames.size() > 1 && numbered(path, frames[0]) == numbered(path, frames[1])) {
+    throw BadInput("{}: every frame would be written here; put #### where its number is to go",
+                   path);
+  }
+  std::optional<std::filesystem::path> checked;
+  for (const OutputFrame frame : frames) {
+    const std::filesystem::path file = numbered(path, frame);
+    if (file.parent_path() == checked) break;  // The folder has no number.
+    check_writable(file);
+    checked = file.parent_path();
+  }
+}
+
+}  // namespace
+
+std::string numbered(const std::string& path, OutputFrame frame) {
+  if (!FramePattern(path).has_place()) return path;
+  const std::filesystem::path parts = path.substr(0, path.find_last_not_of('/') + 1);
+  const bool needs_a_folder = frame && !FramePattern(parts.filename().native()).has_place();
+  std::filesystem::path whole;
+  for (auto part = parts.begin(); part != parts.end(); ++part) {
+    const FramePattern pattern(part->native());
+    std::error_code ignored;
+    const bool is_a_folders_name = std::next(part) != parts.end() &&
+                                   (!needs_a_folder || pattern.is_doubtful()) &&
+                                   std::filesystem::is_directory(whole / *part, ignored);
+    if (!pattern.has_place() || is_a_folders_name) {
+      whole /= *part;
+    } else if (frame) {
+      whole /= pattern.at(*frame);
+    } else {
+      throw BadInput(
+          "{}: has a place for a frame's number, and without --frames or --time there is no "
+          "number to put in it",
+          path);
+    }
+  }
+  return whole.string() + path.substr(parts.native().size());
+}
+
+void check_outputs(const std::string& image, const std::string& stats,
+                   std::span<const OutputFrame> frames) {
+  if (!image.empty()) check_output(image, frames);
+  if (!stats.empty()) check_output(stats, frames);
+  if (image.empty() || stats.empty()) return;
+  const auto place = [&](const std::string& path) {
+    return std::filesystem::weakly_canonical(
+        std::filesystem::absolute(numbered(path, frames.front())));
+  };
+  if (place(image) == place(stats))
+    throw BadInput("{}: --stats would replace the image; name another file", stats);
+}
+
+}  // namespace ferry

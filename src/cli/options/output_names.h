@@ -1,0 +1,23 @@
+#pragma once
+
+#include <optional>
+#include <span>
+#include <string>
+
+// The names of a command's outputs, which may have a place for the frame's number (FramePattern).
+namespace ferry {
+
+// The frame that an output is of, by --frames or --time; or nothing.
+using OutputFrame = std::optional<double>;
+
+// Returns the path with the frame's number in each of its places. A folder that exists as it is
+// written keeps its name, unless that would send every frame to one file. Throws BadInput if the
+// path has a place and there is no frame.
+std::string numbered(const std::string& path, OutputFrame frame);
+
+// Throws now what would otherwise be found only after a frame is rendered. Either name may be
+// empty.
+void check_outputs(const std::string& image, const std::string& stats,
+                   std::span<const OutputFrame> frames);
+
+}  // namespace ferry
