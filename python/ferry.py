@@ -20,6 +20,7 @@ import subprocess
 import time
 import urllib.parse
 import uuid
+import zlib
 
 # A frozen coordinator is soon passed over, and yet a leader with a slow disk is heard in the end.
 _FIRST_TIMEOUT = 2
@@ -28,6 +29,7 @@ _GRACE = 28  # How much longer than its patience a change is waited for, to lear
 _RETRY_SECONDS = 0.25
 _POLL_SECONDS = 0.5
 _API_VERSION = "2"
+_SHOT_OPTIONS = {"base", "resolution", "spp", "bounces", "seed", "crop", "aovs"}  # Those that `ferry submit` has too.
 _LONGEST_ABSENCE = 60  # Retry-After is a guess, and a job that is cancelled makes room at once.
 
 
@@ -129,6 +131,9 @@ class Farm:
         if (name := changes["base"]) not in shots:
             raise BadInput(f"{scene} has no shot {name}; it has {', '.join(shots)}", "BAD_INPUT")
         frame = {"scene": held["id"], "shot": json.dumps(changes), "shot_name": name}
+        if changes.keys() - _SHOT_OPTIONS:
+            # It is no longer the scene's shot, so `ferry submit --supersede` must not take it for a try of that.
+            frame["shot_source"] = str(zlib.crc32(frame["shot"].encode()) | 1)
         if scene != held["id"]:
             frame["scene_name"] = held["name"]
         return self._order(frame, **order)

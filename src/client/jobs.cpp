@@ -63,10 +63,29 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
     // One file may have two paths.
     const bool same_scene =
         by_source ? job.source() == request.source() || (same_name && same_id) : same_name;
-    if (job.artist() == artist && same_scene && job.shot_name() == request.shot_name())
-      latest = job.job();
+    const bool same_shot = job.shot_source() == request.shot_source() &&
+                           (job.shot_source() != 0 || job.shot_name() == request.shot_name());
+    if (job.artist() == artist && same_scene && same_shot) latest = job.job();
   }
   return latest;
+}
+
+std::string fate_of_previous_try(FarmClient& farm, const pb::JobInfo& job) {
+  const uint32_t number = job.previous_try();
+  if (number == 0) return "Cancelled nothing: you have no earlier try of this scene and shot.";
+  // The new job is accepted already, so a farm that is silent just now must not fail the command.
+  pb::ApiRequest request;
+  request.mutable_job()->set_job(number);
+  const pb::ApiResponse response = farm.ask_once(request);
+  if (!response.has_job())
+    return fmt::format("Job {}, your previous try, is cancelled unless it had ended.", number);
+  const pb::JobInfo& old = response.job();
+  if (old.superseded_by() == 0) {
+    return fmt::format("Cancelled nothing: job {}, your previous try, had {}.", number,
+                       old.state() >= pb::JobInfo::DONE ? "ended" : "all its samples");
+  }
+  return fmt::format("Cancelled job {}, your previous try of {}, at {}% of {} spp.", number,
+                     old.shot_name(), static_cast<int>(100 * old.progress()), old.samples());
 }
 
 void check_not_abandoned(const pb::JobInfo& job) {

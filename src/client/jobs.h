@@ -13,9 +13,12 @@ pb::JobInfo look_up_latest(FarmClient& farm, uint32_t job);
 // Makes the change once, against the job as it is now. Throws RefusedForNow if another comes first.
 pb::JobInfo change_job(FarmClient& farm, pb::JobChange change);
 
-// What a submit would supersede, or zero: its artist's latest job with the same shot's name, on the
-// same scene or on another that was pushed under that one's name.
+// Returns the job that a submit would supersede, or zero. It is the artist's latest job of the same
+// shot, on the same scene or on another that was pushed under that one's name. A shot is known by
+// its `shot_source` if it has one, and otherwise by its name.
 uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request);
+// Returns a sentence that says what a job that has just been accepted has superseded, if anything.
+std::string fate_of_previous_try(FarmClient& farm, const pb::JobInfo& job);
 
 // The job was started again as another, which must not be given the pixels that it had.
 struct JobRestarted : Failure {

@@ -321,7 +321,7 @@ void Session::submit_final() try {
   if (final.scene->id != shot_.scene->id) adopt(copy_);
   lock.unlock();
   pb::SubmitRequest request = request_for(final, options_.order);
-  request.set_shot_name(options_.final_name);
+  options_.name_final(request);
   FarmClient farm({.farm = farm_.options().farm, .patience = kFinalPatience});
   const uint32_t job = submit_job(farm, std::move(request), *final.files).job();
   lock.lock();

@@ -27,7 +27,7 @@ class Session {
     // Like `read_shot`, but without what the command's options change, and it finds the scene
     // anew.
     std::function<LoadedShot(std::string_view text)> read_final;
-    std::string final_name;
+    std::function<void(pb::SubmitRequest&)> name_final;  // As `ferry submit` would name its shot.
   };
 
   // A picture, and all that is needed to develop it without holding the session up.

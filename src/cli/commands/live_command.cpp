@@ -165,9 +165,12 @@ Session::Options session_options(const LiveOptions& options, SessionScene& scene
   pb::SubmitRequest order;
   order.set_artist(options.artist.name());
   // With another name than `ferry submit` would give it, --supersede does not take it for a try.
-  const std::string label =
-      ChosenShot{.name = file, .is_from_file = true}.label(options.import.frame);
-  order.set_shot_name(label + " (live)");
+  const ChosenShot chosen{.name = file, .is_from_file = true};
+  order.set_shot_name(chosen.label(options.import.frame) + " (live)");
+  const auto name_final = [chosen, time = options.import.frame](pb::SubmitRequest& request) {
+    request.set_shot_name(chosen.label(time));
+    request.set_shot_source(chosen.source(time));
+  };
   return {file,
           std::bind_front(read, std::cref(options.shot)),
           [files, &scene] { return files->poll() || scene.poll(); },
@@ -176,7 +179,7 @@ Session::Options session_options(const LiveOptions& options, SessionScene& scene
           std::filesystem::path(options.scene).filename(),
           options.finishing.view(),
           read_final,
-          label};
+          name_final};
 }
 
 [[noreturn]] void serve(SessionScene& scene, Session& session, LiveServer& server,

@@ -33,13 +33,13 @@ pb::SubmitRequest OrderOptions::request(FrameNumber frame) const {
   return request;
 }
 
-uint32_t OrderOptions::place(FarmClient& farm, pb::SubmitRequest request,
-                             std::span<const Bytes> images, FrameNumber frame) const {
+pb::JobInfo OrderOptions::place(FarmClient& farm, pb::SubmitRequest request,
+                                std::span<const Bytes> images, FrameNumber frame) const {
   delivery_.check_denoiser(farm);
   const OnInterruption note = say_if_interrupted(fmt::format(
       "The farm may have the job. Repeat this with --request-key {} to get it once only.",
       request_key_));
-  const pb::JobInfo job = submit_job(farm, std::move(request), images);
+  pb::JobInfo job = submit_job(farm, std::move(request), images);
   warn_of_one_copy(job.copies(), "the job and its scene");
   if (detach_) {
     fmt::print("{}\n", job.job());
@@ -47,7 +47,7 @@ uint32_t OrderOptions::place(FarmClient& farm, pb::SubmitRequest request,
   } else {
     print_note("Submitted job {}{}.\n", job.job(), frame ? fmt::format(", frame {}", *frame) : "");
   }
-  return job.job();
+  return job;
 }
 
 void OrderOptions::await(FarmClient& farm, uint32_t job, FarmClient::Clock::time_point submitted,

@@ -22,9 +22,9 @@ class OrderOptions {
 
   // Returns a request that has the request key, artist and priority filled in.
   pb::SubmitRequest request(FrameNumber frame = {}) const;
-  // Submits the request, prints which job it became, and returns the job's number.
-  uint32_t place(FarmClient& farm, pb::SubmitRequest request, std::span<const Bytes> images,
-                 FrameNumber frame = {}) const;
+  // Submits the request, prints which job it became, and returns the job.
+  pb::JobInfo place(FarmClient& farm, pb::SubmitRequest request, std::span<const Bytes> images,
+                    FrameNumber frame = {}) const;
   void await(FarmClient& farm, uint32_t job, FarmClient::Clock::time_point submitted,
              OutputFrame frame = {}) const;
 

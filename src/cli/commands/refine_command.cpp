@@ -18,7 +18,7 @@ void refine(const RefineOptions& options) {
   pb::SubmitRequest request = options.order.request();
   request.set_refines(options.job);
   request.set_samples(options.samples);
-  options.order.await(farm, options.order.place(farm, std::move(request), {}), start);
+  options.order.await(farm, options.order.place(farm, std::move(request), {}).job(), start);
 }
 
 }  // namespace

@@ -92,8 +92,11 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
   request.set_shot(shot_to_json(chosen.shot));
   // The frame of a sequence is no try, so a later --supersede must not take it for one.
   request.set_shot_name(chosen.label(options.import.frame) + (frame ? " (frames)" : ""));
+  if (!frame) request.set_shot_source(chosen.source(options.import.frame));
   if (options.supersede) request.set_supersedes(previous_try(look_up_farm(farm), request));
-  return options.order.place(farm, std::move(request), *chosen.files, frame);
+  const pb::JobInfo job = options.order.place(farm, std::move(request), *chosen.files, frame);
+  if (options.supersede) print_note("{}\n", fate_of_previous_try(farm, job));
+  return job.job();
 }
 
 // Nothing keeps a scene on the farm between its push and its job, so one that someone removes just
@@ -172,7 +175,7 @@ void add_submit_command(CLI::App& program) {
       .add_flag(
           "--supersede", options->supersede,
           "Cancel your previous try, if this one is accepted: your latest job on this file or "
-          "name with the same --shot and --time. A shot file goes by its name, without its folder")
+          "name with the same --shot and --time. A shot file goes by its whole path")
       ->excludes("--frames");
   command.footer(
       "The image equals that of `ferry render`, bit for bit. Ctrl-C leaves the job running.");

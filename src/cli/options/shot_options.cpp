@@ -14,6 +14,7 @@
 #include "base/system/notes.h"
 #include "base/utf8.h"
 #include "cli/options/options.h"
+#include "client/uploads.h"
 #include "import/default_shot.h"
 #include "import/source_choices.h"
 #include "import/warnings.h"
@@ -78,6 +79,16 @@ std::string ChosenShot::label(std::optional<double> time) const {
   if (!is_from_file) return as_plain_text(name);
   const std::string file = std::filesystem::path(name).filename();
   return fit_for_a_farm(time ? fmt::format("{} at {}", file, *time) : file);
+}
+
+uint64_t ChosenShot::source(std::optional<double> time) const {
+  if (!is_from_file) return 0;
+  std::error_code error;
+  const std::string path =
+      std::filesystem::weakly_canonical(std::filesystem::absolute(name), error);
+  // Nothing tells whether two pipes have carried the same shot, so each is a shot of its own.
+  const std::string place = error ? draw_request_key() : path;
+  return hash_text(time ? fmt::format("{}\n{}", place, *time) : place) | 1;
 }
 
 void ShotOptions::add_to(CLI::App& command) {

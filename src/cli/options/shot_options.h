@@ -19,8 +19,10 @@ std::string fit_for_a_farm(const std::string& name);
 
 struct ChosenShot {
   // Returns the name to give a job: that of the scene's shot, or of the file without its folder.
-  // A file's keys make it another shot at each `time`, even of one scene.
   std::string label(std::optional<double> time) const;
+  // Returns a job's `shot_source`, which is the same by any path to the file, and zero for one of
+  // the scene's shots. A file's keys make it another shot at each `time`, even of one scene.
+  uint64_t source(std::optional<double> time) const;
 
   std::string name;  // Of the scene's shot, or the path of the file.
   Shot shot;         // It has passed `check_shot`, and names every image by its blob.

@@ -512,6 +512,7 @@ pb::JobInfo Job::info(bool in_detail) const {
     info.set_ends_in_s(estimate_->end);
   }
   info.set_shot_name(record_.shot_name());
+  info.set_shot_source(record_.shot_source());
   info.set_version(record_.version());
   info.set_paused_by_request(record_.paused() && !has_ended());
   info.set_superseded_by(record_.superseded_by());

@@ -54,6 +54,7 @@ void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& recor
   *record.mutable_images() = old.images();
   record.set_scene_images(old.scene_images());
   record.set_shot_name(old.shot_name());
+  record.set_shot_source(old.shot_source());
   record.set_bare_shot(shot_to_json(bare));
   record.set_lacks_motion(bare.lacks_motion);
   // An earlier release's record does not count the film.
@@ -115,6 +116,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
   }
   pb::JobRecord record = outline_of(request);
   record.set_shot_name(request.shot_name());
+  record.set_shot_source(request.shot_source());
   record.set_film_bytes(film_bytes(shot));
   record.set_tiles(film_tiles(shot.window()).count());
   record.set_scene(scene.index().id());

@@ -98,7 +98,7 @@ class Changes(JobControlTest):
         self.ferry("wait", job, "-o", "out.exr")
         self.assert_same_image("out.exr", self.reference(self.scene, *DRAFT))
 
-    def test_a_try_goes_by_its_files_name_and_can_be_fetched_once_it_is_superseded(self):
+    def test_a_try_goes_by_its_file_and_can_be_fetched_once_it_is_superseded(self):
         self.start_with_harbor()
         self.write("shots/dusk.json", '{"seed": 1}  // A comment.')
         self.write("shots/dawn.json", "/* Another. */ {}")

@@ -10,12 +10,18 @@ import os
 import select
 import socket
 import socketserver
+import subprocess
+import sys
 import threading
 import time
 import urllib.error
 
 from farm import FarmTest
+from harness import FERRY, ROOT
 from local_farm import wait_until
+
+sys.path.append(str(ROOT / "python"))
+import ferry
 
 TINY = ("--resolution", "8x8", "--spp", 1)
 ENDLESS = ("--resolution", "512x512", "--spp", 60000)
@@ -277,6 +283,43 @@ class Names(LibraryTest):
             self.assertEqual(self.status(job)["state"], "paused")
             self.detach("set", "--shot", day, *TINY, "--supersede")
             self.assertEqual(self.status(job)["state"], "cancelled")
+
+    def test_a_shot_file_goes_by_its_real_path(self):
+        self.push("set", 1)
+        for folder in ("sq010", "sq020"):
+            self.write(f"{folder}/lighting.json", "{}")
+        (self.folder / "current").symlink_to("sq020")
+        (self.folder / "latest.json").symlink_to("sq020/lighting.json")
+        final = self.hold("set", "--shot", "sq010/lighting.json")
+        last = self.hold("set", "--shot", "sq020/lighting.json", "--supersede")
+        self.change_leader()
+        for path in (self.folder / "sq020/lighting.json", "./sq010/../sq020//lighting.json", "current/lighting.json", "latest.json"):
+            earlier, last = last, self.hold("set", "--shot", path, "--supersede")
+            self.assertEqual(self.status(earlier)["superseded_by"], last)
+        self.assertEqual(self.status(final)["state"], "paused")
+
+    def test_a_try_says_what_it_has_cancelled(self):
+        self.push("set", 1)
+        order = ("set", "--shot", self.write("dusk.json", "{}"))
+        again = ("submit", *order, *TINY, "--supersede")
+        self.assertIn("Cancelled nothing: you have no earlier try", self.ferry(*again).stderr)
+        self.assertRegex(self.ferry(*again).stderr, r"Cancelled nothing: job \d+, your previous try, had ended")
+        job = self.hold(*order)
+        for _ in "12":
+            said = self.ferry(*again, "--detach", "--request-key", "once")
+            self.assertIn(f"Cancelled job {job}, your previous try of dusk.json", said.stderr)
+            self.assertEqual(int(said.stdout), self.status(job)["superseded_by"])
+
+    def test_a_shot_with_no_path_is_nobodys_previous_try(self):
+        self.push("set", 1)
+        endless = {"resolution": [512, 512], "spp": 60000}
+        piped = [FERRY, "submit", "set", "--shot", "/dev/stdin", "--supersede", "--detach", "--farm", self.farm.file]
+        spared = [int(subprocess.check_output(piped, input=json.dumps(endless | {"seed": seed}), text=True)) for seed in (1, 2)]
+        farm = ferry.Farm(self.farm.file)
+        plain = farm.submit("set", changes=endless, artist="ann").number
+        spared.append(farm.submit("set", changes=endless | {"camera": {"fov": 10}}, artist="ann").number)
+        self.detach("set", *TINY, "--supersede", "--artist", "ann")
+        self.assertEqual([self.status(job)["state"] == "cancelled" for job in (plain, *spared)], [True, False, False, False])
 
     def test_a_try_supersedes_only_one_at_the_same_time(self):
         shot = self.write("pan.json", '{"camera": {"fov": {"keys": {"1": 20, "50": 60}}}}')
