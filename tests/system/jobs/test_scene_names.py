@@ -292,7 +292,7 @@ class Names(LibraryTest):
         (self.folder / "latest.json").symlink_to("sq020/lighting.json")
         final = self.hold("set", "--shot", "sq010/lighting.json")
         last = self.hold("set", "--shot", "sq020/lighting.json", "--supersede")
-        self.change_leader()
+        self.farm.kill(self.farm.leader()[0])
         for path in (self.folder / "sq020/lighting.json", "./sq010/../sq020//lighting.json", "current/lighting.json", "latest.json"):
             earlier, last = last, self.hold("set", "--shot", path, "--supersede")
             self.assertEqual(self.status(earlier)["superseded_by"], last)
@@ -314,7 +314,7 @@ class Names(LibraryTest):
         self.push("set", 1)
         endless = {"resolution": [512, 512], "spp": 60000}
         piped = [FERRY, "submit", "set", "--shot", "/dev/stdin", "--supersede", "--detach", "--farm", self.farm.file]
-        spared = [int(subprocess.check_output(piped, input=json.dumps(endless | {"seed": seed}), text=True)) for seed in (1, 2)]
+        spared = [int(subprocess.check_output(piped, input=json.dumps(endless | {"seed": seed}), text=True, stderr=subprocess.DEVNULL)) for seed in (1, 2)]
         farm = ferry.Farm(self.farm.file)
         plain = farm.submit("set", changes=endless, artist="ann").number
         spared.append(farm.submit("set", changes=endless | {"camera": {"fov": 10}}, artist="ann").number)
