@@ -156,6 +156,7 @@ pb::JobInfo Job::info(bool in_detail) const {
     info.set_ends_in_s(estimate_->end);
   }
   info.set_shot_name(record().shot_name());
+  info.set_shot_source(record().shot_source());
   info.set_version(record().version());
   info.set_paused_by_request(record().paused() && !has_ended());
   info.set_superseded_by(record().superseded_by());
