@@ -26,8 +26,8 @@ TOPICS = (
     "Testing",
     "Measurements",
 )
-SUMMARY = re.compile(r"^\*\*Topic:\*\* (.+?)\. \*\*Question:\*\* (.+) \*\*Answer:\*\* (.+) \*\*Key number:\*\* (.+)$", re.M)
-IS_OVERTAKEN = re.compile(r"^\*\*Since (this was written|then)", re.M)
+SUMMARY = re.compile(r"^\*\*Topic:\*\* (.+?)\. \*\*Question:\*\* (.+) \*\*Answer:\*\* (.+) \*\*Key number:\*\* (.+)$", re.MULTILINE)
+IS_OVERTAKEN = re.compile(r"^\*\*Since (this was written|then)", re.MULTILINE)
 
 STATUS_AND_KIND = re.compile(r"\*\*Status:\*\* (.+?)\s\*\*Kind:\*\* ([^.]+)")
 OPEN, NOT_BUGS = "Open", "Looked into, and not bugs"
