@@ -38,7 +38,7 @@ constexpr const char* kEnvironment = R"(
 | Variable | Meaning |
 |---|---|
 | `FERRY_FARM` | The default of `--farm` |
-| `FERRY_ALLOW` | Kinds that are allowed beside those of `--allow` |
+| `FERRY_ALLOW` | Kinds and names that are allowed beside those of `--allow` |
 | `FERRY_WHEELS` | The folder of the optional USD, denoiser and OpenColorIO libraries (default: `wheels`, beside the program) |
 | `OCIO` | The config for the `--ocio-` options, when there is no `--ocio` |
 | `PXR_AR_DEFAULT_SEARCH_PATH` | Where USD looks for assets |

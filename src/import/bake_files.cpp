@@ -149,6 +149,7 @@ std::string SourceFiles::scene_name() const {
 }
 
 void SourceFiles::pour(SceneSink& sink) {
+  warnings_.allow(options_.allowed);
   std::vector<ImportedShot> shots;
   const auto read = [&] { shots = import_all(files_, sink, warnings_, options_); };
   if (options_.versions) {
@@ -157,7 +158,7 @@ void SourceFiles::pour(SceneSink& sink) {
     read();
   }
   const std::string when = options_.frame ? fmt::format(" at frame {}", *options_.frame) : "";
-  warnings_.require_allowed(options_.allowed, files_[0].string() + when);
+  warnings_.require_allowed(files_[0].string() + when);
   if (shots_.empty()) shots_ = std::move(shots);
   importer_memory_ = sink.importer_memory();
   scratch_ = sink.scratch();

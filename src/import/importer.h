@@ -27,7 +27,7 @@ struct ImportOptions {
   double frames_per_second = 24;      // For glTF, whose times are seconds.
   // What the import may go on without. It is empty by default, because the image would be wrong and
   // still exit 0. It changes nothing in what is read. See journal/refusing-wrong-pictures.md.
-  UnsupportedKinds allowed;
+  Allowance allowed;
   // Motion is read though the frame is sharp, over kShutterOfVectors if there is no other shutter.
   bool needs_vectors = false;
   // It is not, even if a stage's own settings ask for vectors: the shot may blur by itself.

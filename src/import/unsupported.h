@@ -4,7 +4,6 @@
 #include <bitset>
 #include <cstdint>
 #include <optional>
-#include <string>
 #include <string_view>
 
 // The kinds of thing that a file can ask for and Ferry cannot render, as `--allow` names them.
@@ -69,9 +68,5 @@ static_assert(kUnsupportedNames.size() == static_cast<size_t>(Unsupported::kOutp
 using UnsupportedKinds = std::bitset<kUnsupportedNames.size()>;
 
 std::optional<Unsupported> find_unsupported(std::string_view name);
-// Reads names with commas between them, among which "all" stands for every kind. Throws BadInput.
-UnsupportedKinds parse_kinds(std::string_view list);
-// As `parse_kinds` reads them.
-std::string format_kinds(const UnsupportedKinds& kinds, std::string_view separator = ",");
 
 }  // namespace ferry

@@ -1,5 +1,6 @@
 #include "cli/options/options.h"
 
+#include <fmt/format.h>
 #include <tbb/global_control.h>
 #include <tbb/info.h>
 #include <tbb/task_arena.h>
@@ -23,17 +24,18 @@ namespace {
 constexpr const char* kAllowVariable = "FERRY_ALLOW";
 
 // Each mention adds to what the others and the variable allow.
-void add_allow_option(CLI::App& command, UnsupportedKinds& allowed) {
+void add_allow_option(CLI::App& command, Allowance& allowed) {
   add_parsed_option(
-      command, "--allow", [&allowed](const std::string& list) { allowed |= parse_kinds(list); },
-      fmt::format("Go on without these kinds of thing, which Ferry cannot render as the file asks, "
-                  "and without those of ${}: {}",
-                  kAllowVariable, format_kinds(UnsupportedKinds().set(), ", ")))
-      ->type_name("KIND,...|all")
+      command, "--allow", [&allowed](const std::string& list) { allowed.add(list); },
+      fmt::format("Go on without these things, which Ferry cannot render as the file asks, and "
+                  "without those of ${}. Each is the name of one control, input or schema, as a "
+                  "refusal gives it, or one of these kinds: {}",
+                  kAllowVariable, fmt::join(kUnsupportedNames, ", ")))
+      ->type_name("KIND|NAME,...|all")
       ->trigger_on_parse();
   command.preparse_callback([&allowed](size_t /*arguments*/) {
     try {
-      if (const char* list = std::getenv(kAllowVariable)) allowed |= parse_kinds(list);
+      if (const char* list = std::getenv(kAllowVariable)) allowed.add(list);
     } catch (const BadInput& error) {
       throw BadInput("{}: {}", kAllowVariable, error.what());
     }

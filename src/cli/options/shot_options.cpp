@@ -204,8 +204,9 @@ bool ShotOptions::reads_alike(const ImportOptions& given, FrameNumber one,
 ShotText::Laying ShotOptions::laying(const ImportOptions& given, FrameNumber frame) const {
   const auto on_lost_motion = [this, &given](const std::string& place, const std::string& why) {
     Warnings warnings;
+    warnings.allow(given.allowed);
     warnings.unsupported(Unsupported::kMotion, place, why);
-    warnings.require_allowed(given.allowed, shot_.value_or("the shot"));
+    warnings.require_allowed(shot_.value_or("the shot"));
     if (warned_of_.insert(place).second) print_note("warning: {}\n", warnings.messages().front());
   };
   return {.frame = time_of_keys(given, frame),

@@ -94,7 +94,8 @@ class StreamReader {
       const Json name = record.fields()["what"];
       const std::optional<Unsupported> what = find_unsupported(name.text());
       if (!what) name.fail("\"{:.40}\" is not known", name.text());
-      warnings_.unsupported(*what, record.place(), record.fields()["text"].text());
+      warnings_.unsupported(*what, record.place(), record.fields()["text"].text(),
+                            record.fields()["name"].text_or(""));
     } else if (kind == "error") {
       tasks_.finish();
       throw BadInput("{}: {}", record.place(), record.fields()["text"].text());
