@@ -9,9 +9,9 @@ from usd_stages import bound, material, prim, shader
 
 # Each has a declaration, a value that changes a picture, and one that does not.
 OF_LIGHTS = (
-    ("float primvars:arnold:exposure", 2, 0),
-    ("color3f primvars:arnold:color", (1, 0, 0), (1, 1, 1)),
-    ("float[] primvars:arnold:sss", [0], [1]),
+    ("float primvars:arnold:roundness", 1, 0),
+    ("vector3f primvars:arnold:direction", (1, 0, 0), (0, 0, -1)),
+    ("float[] primvars:arnold:spread", [0], [1]),
     ("int primvars:arnold:max_bounces", 0, 999),
     ("float inputs:ri:light:emissionFocus", 5, 0),
     ("bool inputs:karma:light:singlesided", 0, 1),
@@ -85,20 +85,20 @@ class RandomControls(UnreadTest):
 class Controls(UnreadTest):
     def test_those_of_lights_and_cameras(self):
         exposure = "float primvars:arnold:exposure = 2"
-        lines = exposure, "float inputs:ri:light:emissionFocus = 5", 'string inputs:karma:light:contribs = "-sss"'
+        lines = "float primvars:arnold:spread = 0.5", "float inputs:ri:light:emissionFocus = 5", 'string inputs:karma:light:contribs = "-sss"'
         lamps = (lamp(f"lamp{number}", line) for number, line in enumerate(lines))
-        self.assert_refused(self.front(card("wall"), *lamps), "lights", "arnold:exposure", "emissionFocus", "contribs")
+        self.assert_refused(self.front(card("wall"), *lamps), "lights", "arnold:spread", "emissionFocus", "contribs")
         self.assert_refused(self.front(card("wall"), camera=exposure), "camera", "arnold:exposure")
-        self.shot(self.front(card("wall"), lamp("dark", exposure, "float inputs:intensity = 0"), prim("Camera", "other", exposure)))
+        self.shot(self.front(card("wall"), lamp("dark", lines[0], "float inputs:intensity = 0"), prim("Camera", "other", exposure)))
 
     def test_those_of_settings(self):
         for kind, line in ("RenderSettings", "bool karma:global:disable_lighting"), ("ArnoldOptions", "bool arnold:ignore_shadows"):
             self.assert_refused(self.front(card("wall"), prim(kind, "settings", f"{line} = 1")), "outputs", line.split()[1])
 
     def test_one_of_motion_counts_only_while_the_shutter_is_open(self):
-        mover = card("wall", "bool primvars:karma:object:mblur = 0", placed(translate={1: (0, 0, 0), 2: (1, 0, 0)}))
+        mover = card("wall", "float primvars:arnold:velocity_scale = 2", placed(translate={1: (0, 0, 0), 2: (1, 0, 0)}))
         self.shot(self.front(mover))
-        self.assert_refused(self.front(mover, shutter=(0, 0.5)), "motion", "mblur")
+        self.assert_refused(self.front(mover, shutter=(0, 0.5)), "motion", "velocity_scale")
 
     def test_karmas_holdout_may_be_a_number(self):
         shot = self.shot(self.front(card("wall", "int primvars:karma:object:holdoutmode = 1")))

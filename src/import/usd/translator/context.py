@@ -4,7 +4,7 @@ import contextlib
 import copy
 import dataclasses
 from collections.abc import Callable, Iterable, Iterator
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy
 from pxr import Sdf, Usd, UsdGeom
@@ -25,6 +25,15 @@ class PassedBy:
         return paths
 
 
+class Refusal(NamedTuple):
+    """The arguments of `Stream.unsupported`."""
+
+    place: str
+    kind: str
+    text: str
+    name: str
+
+
 class Context:
     """A composed stage at one time, and the stream that it is translated to."""
 
@@ -43,6 +52,8 @@ class Context:
         self.before_naming: Callable[[Iterable[object]], None] = lambda _: None
         self.has_lamp = False  # A surface that is brighter than white at some frame.
         self.spare_cameras = set()  # The paths of those that the walk passes by, and of hidden prims that may hold some.
+        self.subjects: set[str] = set()  # All that the shown prims are, in the words of controls/idle.py.
+        self.waiting_refusals: list[tuple[str, Refusal]] = []
         self._read: set[Sdf.Path] | None = None
         self._refuses = True
 
@@ -107,12 +118,18 @@ class Context:
             raise ValueError(f"{name} has the negative number {values.min()}")
         return values.view(numpy.uint32)
 
-    def cannot_read(self, prim: Usd.Prim, reason: str, kind: str = "geometry") -> None:
-        self.unsupported(prim, kind, f"{reason}, so it is left out")
+    def cannot_read(self, prim: Usd.Prim, reason: str, kind: str = "geometry", name: str = "") -> None:
+        self.unsupported(prim, kind, f"{reason}, so it is left out", name)
 
-    def unsupported(self, prim: Usd.Prim, kind: str, text: str) -> None:
+    def unsupported(self, prim: Usd.Prim, kind: str, text: str, name: str = "") -> None:
         if self._refuses:
-            self.stream.unsupported(prim.GetPath(), kind, text)
+            self.stream.unsupported(prim.GetPath(), kind, text, name)
+
+    def refuse_if_stage_has(self, subject: str, refusal: Refusal) -> None:
+        """For a control that acts on other prims, which the walk may not have met yet."""
+        if self._refuses:
+            self.stream.troubles += 1  # An assistant then hands the prim back.
+            self.waiting_refusals.append((subject, refusal))
 
     def warn(self, prim, text):
         self.stream.warn(prim.GetPath(), text)

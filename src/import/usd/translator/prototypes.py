@@ -1,5 +1,6 @@
 """Divides what a stage shows into the world and prototypes, and finds the items of each."""
 
+import contextlib
 import dataclasses
 import functools
 import hashlib
@@ -14,9 +15,8 @@ from composition.particular import ParticularRoots
 from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
 from composition.targets import load_bindings, load_inherited_bindings
 from composition.traversal import Scope, inherit, is_projective
-from controls.idle import LIGHT
-from controls.subjects import subjects_of_gprim
-from controls.unread import refuse_unread, traits_of
+from controls.subjects import check_gprim, check_instancer, check_light, with_blur_as_asked
+from controls.unread import traits_of
 from geometry.instance_tables import fit_a_table, write_tables
 from geometry.instancers import MOST_VARIATIONS, PointInstancer
 from geometry.meshes import shown_subsets
@@ -91,15 +91,18 @@ class SceneWriter(ItemWriter):
 
     def _checked_items(self, prim: Usd.Prim, scope: Scope) -> Iterable[Surface | Copies]:
         """A prim's own, with a refusal of each control that played no part in them."""
-        if not scope.controls or prim.IsA(UsdGeom.PointInstancer):
+        if prim.IsA(UsdGeom.PointInstancer):
+            check_instancer(self._context, prim, scope)
             return self._own_items(prim, scope)
-        with self._context.recording() as read:
+        has_controls = bool(scope.controls or scope.visibility.values)
+        if has_controls:
+            scope = with_blur_as_asked(self._context, prim, scope)
+        with self._context.recording() if has_controls else contextlib.nullcontext(set()) as read:
             items = list(self._own_items(prim, scope))
-        if any(light.luminance.any() for item in items if isinstance(item, Copies) for light, _ in item.prototype.lights):
-            refuse_unread(self._context, prim, scope.controls, read, [LIGHT])
+        if has_controls and any(light.luminance.any() for item in items if isinstance(item, Copies) for light, _ in item.prototype.lights):
+            check_light(self._context, prim, scope, read)
         elif items:
-            looks = [look for item in items for look in item.looks]
-            refuse_unread(self._context, prim, scope.controls, read, subjects_of_gprim(self._context, prim, scope, looks))
+            check_gprim(self._context, prim, scope, [look for item in items for look in item.looks], read)
         return items
 
     def _own_items(self, prim, scope):

@@ -7,6 +7,7 @@ from pxr import Work
 from composition.stage import Stage
 from composition.traversal import Scope, Traversal
 from context import Context
+from controls.unread import refuse_what_waited
 from prototypes import SceneWriter
 from sharing.crew import walk_under
 from shot.camera import Framing
@@ -58,6 +59,7 @@ def translate(request, stream):
     if framing.reconsider(world.roster.cameras):
         shot |= framing.shot_keys()
     context.shutter.confirm(framing.shutter())
+    refuse_what_waited(context, is_defocused=bool(shot["camera"].get("lens_radius")))
     if stage.is_animated:
         shot |= framing.shutter_keys()
     has_lighting |= context.has_lamp and stage.is_animated and framing.has_camera

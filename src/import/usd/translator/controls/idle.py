@@ -1,31 +1,47 @@
 """The controls that do change a picture: what each acts on, and the values at which Ferry's picture is right all the same."""
 
-import dataclasses
-import fnmatch
-import functools
 import json
 import math
 from collections.abc import Callable
-from typing import Any
+from typing import Any, Protocol
 
 import numpy
+
+from shot.visibility import karma_includes
 
 # What a prim may be. Each has the kind under which its controls are refused.
 SHAPE, SEEN, MESH, DISPLACED, CURVES, POINTS, VOLUME = "shape", "seen", "mesh", "displaced", "curves", "points", "volume"
 SUBSURFACE, BLURRED, LIGHT, CAMERA, SETTINGS = "subsurface", "blurred", "light", "camera", "settings"
-GLASS = "glass"
+GLASS, TEXTURED, BUMPED, DEFOCUSED = "glass", "textured", "bumped", "defocused"
+# The ways in which what is BLURRED may move: by its transform, by the samples of its points, or by its velocities alone.
+# The last two are those of a point instancer's instances.
+MOVING, DEFORMING, COASTING, SWARMING, SWARM_COASTING = "moving", "deforming", "coasting", "swarming", "swarm coasting"
+MOTIONS = (BLURRED, MOVING, DEFORMING, COASTING, SWARMING, SWARM_COASTING)
 KINDS = {
     **dict.fromkeys((SHAPE, MESH, DISPLACED, CURVES, POINTS, GLASS), "geometry"),
     SEEN: "visibility",
     SUBSURFACE: "subsurface",
     VOLUME: "volumes",
-    BLURRED: "motion",
+    **dict.fromkeys(MOTIONS, "motion"),
     LIGHT: "lights",
     CAMERA: "camera",
     SETTINGS: "outputs",
 }
 
-Get = Callable[[str], Any]  # The value of one of the prim's attributes or controls, or None.
+
+class Get(Protocol):
+    """What a test may ask about the prim that has a control."""
+
+    def __call__(self, name: str) -> Any:
+        """The value of one of the prim's attributes or controls, or None."""
+
+    @property
+    def type_name(self) -> str: ...
+
+    def shaders_at(self, path: str) -> list[str]:
+        """The ids of the shaders that feed the graph at a path."""
+
+
 Test = Callable[[Any, Get], bool]
 WHITE, BLACK = (1, 1, 1), (0, 0, 0)
 
@@ -77,8 +93,38 @@ def _only_denoises(filters: Any, _: Get) -> bool:
         return False
 
 
-def _leaves_a_bounce(limit: Any, _: Get) -> bool:
-    return bool(limit != 0)
+def _has_only_denoisers(path: Any, get: Get) -> bool:
+    return bool(get("arnold:ignore_imagers")) or all("imager_denoiser" in name for name in get.shaders_at(str(path)))
+
+
+def _is_not_zero(count: Any, _: Get) -> bool:
+    return bool(count != 0)
+
+
+def _is_several(count: Any, _: Get) -> bool:
+    return isinstance(count, int | float) and count > 1
+
+
+def _takes_the_stages_samples(_: Any, get: Get) -> bool:
+    return bool(get("karma:object:samplesfromstage"))
+
+
+def _blurs_by_velocity(mode: Any, _: Get) -> bool:
+    return mode not in (None, 0, "No Velocity Blur")
+
+
+def _has_no_depth(kind: str, default: int) -> Test:
+    """Arnold takes no samples of a kind of ray whose depth is zero."""
+    return lambda _, get: not (default if (depth := get(f"arnold:GI_{kind}_depth")) is None else depth)
+
+
+def _names_its_own_type(name: Any, get: Get) -> bool:
+    own = get.type_name.removesuffix("_1")
+    return str(name).removeprefix("Pxr") in (own, own.replace("Dome", "Env"))
+
+
+def _hides_it_only_from_the_camera(pattern: Any, _: Get) -> bool:
+    return all(karma_includes(str(pattern), ray) for ray in ("diffuse", "reflect", "refract", "volume", "sss"))
 
 
 def _all(prefix: str, names: str, *idle: Any) -> dict[str, tuple[Any, ...]]:
@@ -89,10 +135,10 @@ def _all(prefix: str, names: str, *idle: Any) -> dict[str, tuple[Any, ...]]:
 IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
     SHAPE: {
         **_all("arnold:", "invert_normals", 0),
-        **_all("karma:object:", "diffuselimit reflectlimit", _leaves_a_bounce),
+        **_all("karma:object:", "diffuselimit reflectlimit", _is_not_zero),
         **_all("karma:object:", "volumeuniform isportal", 0),
         **_all("karma:object:", "lightsource_*scale", 1),
-        **_all("ri:attributes:trace:", "max*depth", _leaves_a_bounce),
+        **_all("ri:attributes:trace:", "max*depth", _is_not_zero),
         **_all("ri:attributes:", "Ri:ReverseOrientation", 0),
         "karma:object:limitcolor": (BLACK,),
         "ri:attributes:Ri:Orientation": ("outside",),
@@ -111,6 +157,7 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
         "karma:object:rendervisibility": ("*",),
         "karma:object:visibilitymask": (32767,),
         "ri:attributes:Ri:Sides": (2,),
+        "omni:rtx:skip": (0,),
     },
     MESH: {
         "arnold:subdiv_type": (_subdivides_alike,),
@@ -121,14 +168,16 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
     },
     GLASS: {
         **_all("", "karma:object:dielectricpriority ri:attributes:trace:intersectpriority", 0),
-        "karma:object:refractlimit": (_leaves_a_bounce,),
+        "karma:object:refractlimit": (_is_not_zero,),
+        **_all("karma:object:", "fakecausticscolor fakecausticsopacity", 1, WHITE),
+        "karma:object:fakecausticsfresneldarken": (0,),
     },
     SUBSURFACE: {
         **_all("arnold:", "visibility:subsurface sidedness:subsurface", 1),
         **_all("", "arnold:sss_setname karma:object:sss_traceset"),
     },
     DISPLACED: {
-        "arnold:disp_height": (1,),
+        **_all("", "arnold:disp_height ri:attributes:trace:displacements", 1),
         "arnold:disp_zero_value": (0,),
         "karma:object:truedisplace": (1, 3, "True Displacement"),
     },
@@ -156,19 +205,45 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
         "arnold:velocity_grids": ("velocity", "vel", "v"),
         "arnold:ignore_motion*": (0,),
         **_all("karma:global:", "image_blur enable_mblur", 1),
+        **_all("", "ri:attributes:trace:samplemotion ri:hider:samplemotion moonray:sceneVariable:enable_motion_blur", 1),
         "karma:global:disableimageblur": (0,),
+        "karma:object:samplesfromstage": (0, _is_not_zero),  # A test keeps it at hand for `_takes_the_stages_samples`.
+        "moonray:motion_blur_type": (lambda kind, _: kind not in (0, "static"),),
     },
+    # Each control of these two turns that kind of blur off. See `with_blur_as_asked` in subjects.py.
+    MOVING: {
+        "karma:object:mblur": (1,),
+        **_all("", "arnold:transform_keys ri:*xformsamples ri:*xformSamples", _is_several),
+        "arnold:deform_keys": (_is_several, lambda _, get: get("arnold:transform_keys") is not None),
+        "karma:object:xformsamples": (_is_several, _takes_the_stages_samples),
+    },
+    DEFORMING: {
+        "karma:object:mblur": (1,),
+        **_all("", "arnold:deform_keys ri:*geosamples ri:*geoSamples", _is_several),
+        "karma:object:geosamples": (_is_several, _takes_the_stages_samples, lambda _, get: _blurs_by_velocity(get("karma:object:vblur"), get)),
+    },
+    COASTING: {"karma:object:vblur": (_blurs_by_velocity,)},
+    SWARMING: {
+        "arnold:deform_keys": (_is_several,),
+        "karma:object:instance_samples": (_is_several, _takes_the_stages_samples),
+    },
+    SWARM_COASTING: {"karma:object:instance_vblur": (_blurs_by_velocity,)},
     LIGHT: {
         **_all("arnold:", "diffuse specular transmission sss volume indirect spread aspect_ratio cast_*shadows shadow_density", 1),
         **_all("arnold:", "camera lens_radius roundness soft_edge portal cosine_power", 0),
-        **_all("ri:", "*intensityNearDist light:emissionFocus attributes:lighting:mute", 0),
+        **_all("", "arnold:samples arnold:volume_samples karma:light:samplingquality", _is_not_zero),
+        **_all("ri:", "*intensityNearDist light:emissionFocus attributes:lighting:mute *:cheapCaustics light:msApprox", 0),
+        **_all("", "ri:light:visibleInRefractionPath", 1),
+        **_all("", "moonray:class *:shaderId", _names_its_own_type),
+        # These say which rays see a light's own shape. In RenderMan the last two are off by default.
+        **_all("", "karma:light:renderlightgeo arnold:visibility:shadow ri:attributes:visibility:transmission ri:attributes:visibility:indirect", 0, 1),
+        "karma:object:rendervisibility": (_hides_it_only_from_the_camera,),
+        "arnold:visibility": (252, 253, 254, 255),
+        "moonray:sample_upper_hemisphere_only": (0,),
         **_all("ri:", "light:colorMapGamma light:colorMapSaturation texture:gamma texture:saturation", 1, WHITE),
         **_all("karma:light:", "spread singlesided contributescaustics", 1),
         **_all("karma:light:", "lightgeocastsshadow pointradius", 0),
         **_all("cycles:light:", "use_diffuse use_glossy use_transmission use_scatter cast_shadow", 1),
-        "arnold:intensity": (1, _repeats("inputs:intensity")),
-        "arnold:exposure": (0, _repeats("inputs:exposure")),
-        "arnold:color": (WHITE, _repeats("inputs:color")),
         "arnold:radius": (0, _repeats("inputs:radius")),
         "arnold:angle": (0, _repeats("inputs:angle")),
         "arnold:normalize": (1, _repeats("inputs:normalize")),
@@ -183,7 +258,7 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
         "arnold:top": ((0, 1, 0),),
         "arnold:bottom": ((0, -1, 0),),
         "arnold:shadow_color": (BLACK,),
-        "*:max_bounces": (lambda count, _: count >= 10,),  # As many as Arnold traces in all.
+        **_all("", "arnold:max_bounces cycles:light:max_bounces", lambda count, _: count >= 10),  # As many as Arnold traces in all.
         "karma:light:activeradius": (-1,),
         "karma:light:recttextureflip": (1, "Flip X", lambda _, get: not get("inputs:texture:file")),
         "isProjector": (0,),
@@ -202,6 +277,8 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
         "arnold:shutter_start": (0, _repeats("shutter:open")),
         "arnold:shutter_end": (0, _repeats("shutter:close")),
         "cameraProjectionType": ("pinhole",),
+        "moonray:class": (lambda name, get: name == f"{get('projection').title()}Camera",),
+        "omni:rtx:autoExposure:enabled": (0,),
         "arnold:aperture_size": (0, lambda _, get: bool(get("fStop"))),
         "arnold:position": (BLACK,),
         "arnold:look_at": ((0, 0, -1),),
@@ -220,25 +297,45 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
     SETTINGS: {
         **_all("karma:global:", "disable_lighting outline_enable mtlx_imageblur override_lighting", 0, "Off"),
         **_all("karma:global:", "imagefilter samplefilter", _only_denoises),
-        "arnold:ignore_[!m]*": (0,),
+        **_all("arnold:ignore_", "textures shaders lights shadows subdivision displacement bump smoothing dof sss", 0),
+        **_all("arnold:", "dielectric_priorities enable_microfacet_multiscatter", 1),
+        **_all("arnold:", "max_subdivisions auto_transparency_depth GI_sss_samples", _is_not_zero),
+        **_all("arnold:", "imager driver*:input", _has_only_denoisers),
+        "arnold:GI_diffuse_samples": (_is_not_zero, _has_no_depth("diffuse", 1)),
+        "arnold:GI_specular_samples": (_is_not_zero, _has_no_depth("specular", 1)),
+        "arnold:GI_transmission_samples": (_is_not_zero, _has_no_depth("transmission", 8)),
+        "arnold:GI_volume_samples": (_is_not_zero, _has_no_depth("volume", 0)),
+        "arnold:operator": (lambda _, get: bool(get("arnold:ignore_operators")),),
+        "arnold:usdlux_version": ("25.05", 1, 2505),
+        "arnold:usd_legacy_distant_light_normalize": (0,),
+        "arnold:pixel_aspect_ratio": (1, _repeats("pixelAspectRatio")),
+        "ri:hider:type": ("raytrace",),
+        **_all("omni:rtx:", "fog:enabled post:lensDistortion:enabled post:lensFlares:enabled post:colorcorr:enabled post:colorgrad:enabled", 0),
+        **_all("omni:rtx:", "post:tvNoise:enabled post:chromaticAberration:enabled matteObject:enabled wireframe:enabled", 0),
+        **_all("omni:rtx:", "shadows:enabled directLighting:enabled", 1),
         "arnold:region_m*": (-1, -(2**31)),
-        "karma:global:enable_dof": (1, lambda _, get: bool(get("disableDepthOfField"))),
+        **_all("", "karma:global:enable_dof moonray:sceneVariable:enable_dof", 1),
         "ri:Ri:CropWindow": ((0, 1, 0, 1),),
         "ri:Ri:ScreenWindow": ((-1, 1, -1, 1),),
         "ri:integrator:name": ("PxrPathTracer", "PxrUnified", "PxrVCM"),
     },
 }
 
+# A count that Ferry does not know is a measure of effort, except where it is so low that it may turn something off.
+OF_UNKNOWN_CONTROLS = {
+    **_all("", "*[sS]amples *[sS]amples_* *_SAMPLES*", _is_several),
+    **_all("", "*:sceneVariable:*depth cycles:*bounce* redshift:global:*[dD]epth* rpr:*[dD]epth* vray:*depth", _is_not_zero),
+}
 
-@dataclasses.dataclass(frozen=True)
-class Rule:
-    subjects: tuple[str, ...]  # It is empty for a control that is not known, which may act on anything.
-    values: tuple[Any, ...]
-    tests: tuple[Test, ...]
-
-
-@functools.cache
-def rule_of(name: str) -> Rule:
-    rows = [(subject, idle) for subject, table in IDLE.items() for pattern, idle in table.items() if fnmatch.fnmatchcase(name, pattern)]
-    idle = [one for _, row in rows for one in row]
-    return Rule(tuple(subject for subject, _ in rows), ("", *(one for one in idle if not callable(one))), tuple(filter(callable, idle)))
+# The controls of lights and of settings that act only on one subject, which the stage may lack altogether.
+WAITS_FOR = {
+    VOLUME: "arnold:volume arnold:volume_samples arnold:cast_volumetric_shadows arnold:GI_volume_samples ri:light:msApprox cycles:light:use_scatter"
+    " arnold:visibility:volume",
+    GLASS: "arnold:transmission arnold:GI_transmission_samples arnold:dielectric_priorities ri:light:visibleInRefractionPath"
+    " ri:light:cheapCaustics cycles:light:use_transmission arnold:visibility:specular_transmit",
+    SUBSURFACE: "arnold:sss arnold:ignore_sss arnold:GI_sss_samples arnold:visibility:subsurface",
+    DISPLACED: "arnold:ignore_displacement",
+    BUMPED: "arnold:ignore_bump",
+    TEXTURED: "arnold:ignore_textures karma:global:mtlx_imageblur",
+    DEFOCUSED: "arnold:ignore_dof karma:global:enable_dof moonray:sceneVariable:enable_dof",
+}

@@ -1,32 +1,98 @@
 """Which controls can act on a prim that the walk meets."""
 
-from pxr import Usd, UsdGeom, UsdLux
+from collections.abc import Collection
+
+from pxr import Sdf, Usd, UsdGeom, UsdLux
 
 from composition.prim_types import type_of
+from composition.speeds import speeds_named
 from composition.traversal import Scope
 from context import Context
-from controls.idle import BLURRED, CURVES, DISPLACED, GLASS, LIGHT, MESH, POINTS, SEEN, SHAPE, SUBSURFACE, VOLUME
-from geometry.movers import deforms
+from controls.idle import (
+    BLURRED,
+    COASTING,
+    CURVES,
+    DEFORMING,
+    LIGHT,
+    MESH,
+    MOVING,
+    POINTS,
+    SEEN,
+    SHAPE,
+    SWARM_COASTING,
+    SWARMING,
+    VOLUME,
+)
+from controls.rules import rules_of
+from controls.unread import Surroundings, refuse_unread, with_controls_of
+from geometry.movers import change_of_form, deforms
 from shading.looks import Look
 
 FORMS = {"BasisCurves": CURVES, "Points": POINTS, "Volume": VOLUME, "Sphere": SHAPE}
 
 
-def subjects_of_gprim(context: Context, prim: Usd.Prim, scope: Scope, looks: list[Look]) -> list[str]:
-    """There are none if no ray sees it."""
-    if not prim.IsA(UsdGeom.Gprim) or scope.visibility.hides_from_all:
-        return []
-    form = FORMS.get(type_of(prim), MESH)
-    # A prototype does not know whether its instances move.
-    may_move = scope.motion or (scope.prototypes and context.stage.is_animated) or form == VOLUME
-    traits = {
-        form: True,
-        SHAPE: True,
-        SEEN: True,
-        DISPLACED: any(look.is_displaced for look in looks),
-        GLASS: any(look.transmits for look in looks),
-        SUBSURFACE: any(look.has_subsurface for look in looks),
-        BLURRED: may_move or deforms(context, prim, scope) or context.get(prim, "velocities"),
-        LIGHT: prim.HasAPI(UsdLux.LightAPI) and context.get(prim, "inputs:intensity"),
+def with_blur_as_asked(context: Context, prim: Usd.Prim, scope: Scope) -> Scope:
+    """A shape is drawn sharp if its controls turn off every way in which it moves.
+    A prototype is left as it is, since it does not know how its instances move."""
+    if scope.prototypes or not prim.IsA(UsdGeom.Gprim):
+        return scope
+    get = Surroundings(context, prim, scope.controls)
+    turned_off = {
+        subject
+        for name, control in scope.controls.items()
+        for subject, rule in rules_of(name).items()
+        if subject in (MOVING, DEFORMING) and control.reaches(prim) and not rule.finds_idle(control.values, get)
     }
-    return [subject for subject, holds in traits.items() if holds]
+    ways = {MOVING, DEFORMING}.intersection(_motions_of(context, prim, scope)) if turned_off else set()
+    return scope.but(blur_scale=0) if ways and ways <= turned_off else scope
+
+
+def check_gprim(context: Context, prim: Usd.Prim, scope: Scope, looks: list[Look], read: Collection[Sdf.Path]) -> None:
+    """Notes what the prim is, and refuses each of its controls that is not among those that were `read`."""
+    if not prim.IsA(UsdGeom.Gprim) or scope.visibility.hides_from_all:
+        return
+    subjects = [FORMS.get(type_of(prim), MESH), SHAPE, SEEN, *sorted({subject for look in looks for subject in look.subjects})]
+    subjects += _motions_of(context, prim, scope)
+    context.subjects.update(subjects)
+    if scope.controls and prim.HasAPI(UsdLux.LightAPI) and context.get(prim, "inputs:intensity"):
+        subjects.append(LIGHT)
+    refuse_unread(context, prim, scope.controls, read, subjects)
+
+
+def check_light(context: Context, prim: Usd.Prim, scope: Scope, read: Collection[Sdf.Path]) -> None:
+    """The walk has taken the primvars of visibility for shapes, so the light's own are judged here again."""
+    controls = with_controls_of(context, prim, prim.GetAuthoredPropertyNames(), scope.controls)
+    refuse_unread(context, prim, controls, read, [LIGHT, *((BLURRED, MOVING) if scope.motion else ())])
+
+
+def check_instancer(context: Context, prim: Usd.Prim, scope: Scope) -> None:
+    """Judges only the controls of its instances' motion. The shapes in its prototypes inherit the rest."""
+    of_instances = {DEFORMING: SWARMING, COASTING: SWARM_COASTING}
+    if subjects := [of_instances[one] for one in _motions_of(context, prim, scope) if one in of_instances]:
+        context.subjects.update(subjects)
+        refuse_unread(context, prim, {name: one for name, one in scope.controls.items() if rules_of(name)}, (), subjects)
+
+
+def _motions_of(context: Context, prim: Usd.Prim, scope: Scope) -> list[str]:
+    if scope.blur_scale == 0:
+        return []
+    has_speeds = bool(speeds_named(prim, "velocities") or speeds_named(prim, "angularVelocities"))
+    changes_form = (has_speeds or deforms(context, prim, scope)) and change_of_form(context, prim, scope, lambda _: None)
+    # A prototype does not know whether its instances move.
+    moves = scope.motion or (scope.prototypes and context.stage.is_animated)
+    holds = {
+        BLURRED: moves or changes_form or type_of(prim) == "Volume",
+        MOVING: moves,
+        DEFORMING: changes_form,
+        COASTING: changes_form and has_speeds and not _has_samples_to_blend(context, prim),
+    }
+    return [subject for subject in holds if holds[subject]]
+
+
+def _has_samples_to_blend(context: Context, prim: Usd.Prim) -> bool:
+    """Whether a renderer that ignores the prim's velocities would still blur it, by its points at other times."""
+    points = prim.GetAttribute("points") or prim.GetAttribute("positions")
+    if not points or not points.ValueMightBeTimeVarying():
+        return False
+    frame = context.time.GetValue()
+    return len({len(points.Get(time) or ()) for time in (frame - 1, frame, frame + 1)}) == 1

@@ -6,11 +6,22 @@ import re
 from collections.abc import Collection, Iterable, Mapping, Sequence
 from typing import Any
 
-from pxr import Sdf, Usd
+from pxr import Sdf, Usd, UsdGeom
 
-from context import Context
+from composition.prim_types import type_of
+from context import Context, Refusal
 from controls import harmless
-from controls.idle import BLURRED, KINDS, SETTINGS, is_close, rule_of
+from controls.idle import (
+    BLURRED,
+    CAMERA,
+    DEFOCUSED,
+    KINDS,
+    LIGHT,
+    MOTIONS,
+    MOVING,
+    SETTINGS,
+)
+from controls.rules import awaited_by, is_always_idle, rule_for_any_subject, rules_of
 
 RENDERERS = "arnold|ri|karma|cycles|moonray|redshift|vray|octane|nsi|rpr|omni:rtx|omni:lensdistortion|photometric"
 # Omniverse's have no namespace.
@@ -28,17 +39,30 @@ class Control:
     values: Sequence[Any]  # One, unless it is an array.
     is_inherited: bool
 
+    def reaches(self, prim: Usd.Prim) -> bool:
+        """Of its owner, or of a prim below that."""
+        return self.is_inherited or self.owner == prim.GetPath()
+
 
 Controls = Mapping[str, Control]
 
 
 @functools.cache
+def bare_name(attribute: str) -> str | None:
+    """A control's name without the prefixes that come and go. It is None for any other attribute."""
+    return found[1].replace("arnold:global:", "arnold:") if (found := CONTROL.fullmatch(attribute)) else None
+
+
+@functools.cache
 def control_name(attribute: str) -> str | None:
-    """Without the prefixes that come and go. It is None unless the attribute is a control that may do harm."""
-    if not (found := CONTROL.fullmatch(attribute)):
-        return None
-    name = found[1].replace("arnold:global:", "arnold:")
-    return None if harmless.ANYWHERE.match(name) else name
+    """The same, but None for a control that is harmless."""
+    name = bare_name(attribute)
+    return None if not name or harmless.ANYWHERE.match(name) else name
+
+
+def controls_among(attributes: Iterable[str]) -> dict[str, str]:
+    """The attribute of each control, by its bare name. A primvar overrules a plain attribute."""
+    return {name: attribute for attribute in sorted(attributes) if (name := bare_name(attribute))}
 
 
 def with_controls_of(context: Context, prim: Usd.Prim, attributes: Iterable[str], outer: Controls) -> Controls:
@@ -47,7 +71,7 @@ def with_controls_of(context: Context, prim: Usd.Prim, attributes: Iterable[str]
     for attribute in sorted(attributes):  # A primvar overrules a plain attribute.
         if name := control_name(attribute):
             values = _values_of(context, prim, attribute)
-            if all(any(is_close(value, idle) for idle in rule_of(name).values) for value in values):
+            if all(is_always_idle(name, value) for value in values):
                 controls.pop(name, None)
             else:
                 controls[name] = Control(prim.GetPath(), values, attribute.startswith(INHERITED))
@@ -56,33 +80,87 @@ def with_controls_of(context: Context, prim: Usd.Prim, attributes: Iterable[str]
 
 def traits_of(controls: Controls) -> frozenset[tuple[str, str]]:
     """Equal for instances in whose prototypes the same would be refused."""
-    return frozenset((name, str(one.values) if rule_of(name).tests else "") for name, one in controls.items())
+    return frozenset((name, str(one.values) if rules_of(name) or rule_for_any_subject(name).tests else "") for name, one in controls.items())
+
+
+class Surroundings:
+    """Answers the questions that the tests of idle.py ask about one prim."""
+
+    def __init__(self, context: Context, prim: Usd.Prim, controls: Controls) -> None:
+        self._context, self._prim, self._controls = context, prim, controls
+
+    def __call__(self, name: str) -> Any:
+        if name in self._controls:
+            return self._controls[name].values[0]
+        return self._context.get(self._prim, controls_among(self._prim.GetAuthoredPropertyNames()).get(name, name))
+
+    @property
+    def type_name(self) -> str:
+        return str(type_of(self._prim))
+
+    def shaders_at(self, path: str) -> list[str]:
+        paths = [Sdf.Path(path).GetPrimPath()] if path.startswith("/") and Sdf.Path.IsValidPathString(path) else []
+        names = []
+        for one in paths:
+            if node := self._context.stage.find(one):
+                names.append(self._context.get(node, "info:id"))
+                sources = (source.GetPrimPath() for port in node.GetAuthoredAttributes() for source in port.GetConnections())
+                paths += [source for source in dict.fromkeys(sources) if source not in paths]
+        return list(filter(None, names))
 
 
 def refuse_unread(context: Context, prim: Usd.Prim, controls: Controls, read: Collection[Sdf.Path], subjects: Sequence[str]) -> None:
     """`subjects` are all that the prim is. The first has the controls that are not known."""
-
-    def get(name: str) -> Any:
-        return controls[name].values[0] if name in controls else context.get(prim, name)
-
     used = {(path.GetPrimPath(), name) for path in read if (name := control_name(path.name))}
+    get = Surroundings(context, prim, controls)
     for name, control in controls.items():
-        if (control.owner, name) in used or (SETTINGS in subjects and harmless.IN_SETTINGS.match(name)):
+        is_own = control.owner == prim.GetPath()
+        if (control.owner, name) in used or not control.reaches(prim):
             continue
-        if not control.is_inherited and control.owner != prim.GetPath():
-            continue
-        rule = rule_of(name)
-        subject = next((one for one in subjects if one in rule.subjects or not rule.subjects), None)
-        if not subject or all(any(test(value, get) for test in rule.tests) for value in control.values):
-            continue
-        if subject != BLURRED or context.shutter().is_open:
-            whose = "" if control.owner == prim.GetPath() else f", from {control.owner},"
-            context.unsupported(prim, KINDS[subject], f"its {name}{whose} is ignored")
+        for subject, awaited in _subjects_acted_on(name, subjects, is_own):
+            if rules_of(name).get(subject, rule_for_any_subject(name)).finds_idle(control.values, get):
+                continue
+            whose = "" if is_own else f", from {control.owner},"
+            refusal = Refusal(str(prim.GetPath()), KINDS[subject], f"its {name}{whose} is ignored", name)
+            if awaited:
+                context.refuse_if_stage_has(awaited, refusal)
+            elif subject not in MOTIONS or context.shutter().is_open:
+                context.unsupported(prim, refusal.kind, refusal.text, name)
 
 
-def refuse_own_controls(context: Context, prim: Usd.Prim, *subjects: str, read: Collection[Sdf.Path] = ()) -> None:
-    """Of a prim that inherits none."""
-    refuse_unread(context, prim, with_controls_of(context, prim, prim.GetAuthoredPropertyNames(), {}), read, subjects)
+def _subjects_acted_on(name: str, subjects: Sequence[str], is_own: bool) -> list[tuple[str, str | None]]:
+    """Each comes with the subject that the stage must have for the control to act, if there is one."""
+    rules, first = rules_of(name), subjects[0]
+    if first == SETTINGS and SETTINGS not in rules:
+        if harmless.IN_SETTINGS.match(name):
+            return []
+        if rules:  # Karma's settings hold the defaults of every object's controls.
+            return [(subject, None if subject in (LIGHT, CAMERA) else subject) for subject in rules]
+    found = [subject for subject in subjects if subject in rules]
+    # Renderers give a light the controls of shapes too, with meanings of their own.
+    is_of_a_light = first == LIGHT and is_own and not rules.keys() <= set(MOTIONS)
+    if not found and (not rules or is_of_a_light):
+        found = [first]
+    return [(subject, awaited_by(name) if subject in (LIGHT, SETTINGS) else None) for subject in found]
+
+
+def refuse_own_controls(context: Context, prim: Usd.Prim, subject: str, read: Collection[Sdf.Path] = ()) -> None:
+    """Of a camera or of settings, which inherit none."""
+    if controls := with_controls_of(context, prim, prim.GetAuthoredPropertyNames(), {}):
+        refuse_unread(context, prim, controls, read, [subject, *((BLURRED, MOVING) if _may_move(prim) else ())])
+
+
+def refuse_what_waited(context: Context, is_defocused: bool) -> None:
+    """Once the whole stage has been read, refuses the controls that have turned out to have something to act on."""
+    subjects = context.subjects | ({DEFOCUSED} if is_defocused else set()) | ({BLURRED} if context.uses_shutter else set())
+    for subject, refusal in context.waiting_refusals:
+        if subject in subjects and (subject not in MOTIONS or context.shutter().is_open):
+            context.stream.unsupported(*refusal)
+
+
+def _may_move(prim: Usd.Prim) -> bool:
+    above = map(prim.GetStage().GetPrimAtPath, prim.GetPath().GetPrefixes())
+    return any(one.TransformMightBeTimeVarying() for one in map(UsdGeom.Xformable, above) if one)
 
 
 def _values_of(context: Context, prim: Usd.Prim, name: str) -> Sequence[Any]:

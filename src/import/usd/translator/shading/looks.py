@@ -1,12 +1,14 @@
 """Finds the material of a prim, and writes each different one once."""
 
 import dataclasses
+from typing import Any
 
 from pxr import Sdf, Usd, UsdGeom, UsdShade
 
 from composition.bindings import bound_material
 from composition.overrides import refuse_lost_inputs
 from composition.traversal import Scope
+from controls.idle import BUMPED, DISPLACED, GLASS, SUBSURFACE, TEXTURED
 from geometry.primvars import TEXT, Primvar
 from shading import values
 from shading.images import reads_beyond_edges
@@ -45,7 +47,7 @@ class Look:
     cuts_by_primvars: bool = False  # Its cut-out reads one that varies, besides uv.
     light: object = None  # That of the shot which lies on the prim.
     has_subsurface: bool = False
-    transmits: bool = False
+    subjects: frozenset[str] = frozenset()  # What it makes of a prim, for the controls of other renderers.
 
     @property
     def signature(self):
@@ -118,10 +120,9 @@ class Looks:
             surface, light = self._read(material, reader), None
             if is_light:
                 surface, light = as_light(self._context, gprim, scope, surface)
-            has_subsurface = not values.is_constant(surface.get("subsurface_weight", values.ZERO), 0)
-            transmits = not values.is_constant(surface.get("transmission_weight", values.ZERO), 0)
+            subjects = _subjects_of(surface)
             look = self._write(material, gprim, surface, *traits[2:])
-            look = dataclasses.replace(look, light=light, has_subsurface=has_subsurface, transmits=transmits)
+            look = dataclasses.replace(look, light=light, has_subsurface=SUBSURFACE in subjects, subjects=subjects)
         if material and self._context.stage.is_animated and traits not in self._primvars_read and changes(material.GetPrim()):
             if is_ever_a_lamp(material.GetPrim()):
                 self._changing_lamps.add(material.GetPath())
@@ -196,6 +197,18 @@ class _PrimvarReader:
         self.names.append(TEXT + name)
         primvar = self._find(TEXT + name) if name else None
         return primvar and primvar.attribute
+
+
+def _subjects_of(surface: dict[str, Any]) -> frozenset[str]:
+    computed = {name: value for name, value in surface.items() if values.is_node(value)}
+    holds = {
+        GLASS: not values.is_constant(surface.get("transmission_weight", values.ZERO), 0),
+        SUBSURFACE: not values.is_constant(surface.get("subsurface_weight", values.ZERO), 0),
+        DISPLACED: "displacement" in surface,
+        BUMPED: any(name.endswith("normal") for name in computed),
+        TEXTURED: any(value.mappings for value in computed.values()),
+    }
+    return frozenset(subject for subject in holds if holds[subject])
 
 
 def name_of(material):

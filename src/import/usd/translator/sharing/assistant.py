@@ -36,6 +36,7 @@ class Report:
     hidden: set[str]
     has_lamp: bool
     spare_cameras: set[str]
+    subjects: set[str]
     passed_by: list[str]
 
 
@@ -67,7 +68,7 @@ class Assistant:
         context.stage.report_complaints(stretch[-1].path)
         context.stage.check_files()
         turns = self._turns if context.stream.troubles == self._troubles_handed_back else None
-        notes = context.has_lighting, context.uses_shutter, context.hidden, context.has_lamp, context.spare_cameras
+        notes = context.has_lighting, context.uses_shutter, context.hidden, context.has_lamp, context.spare_cameras, context.subjects
         return Report(turns, context.stage.names.claims, context.stage.variants.offered(), context.stage.is_animated, *notes, context.passed_by.take())
 
     def put(self, shared: str | None, pieces: Iterable[Any]) -> None:

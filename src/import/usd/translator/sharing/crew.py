@@ -106,6 +106,7 @@ class Crew:
         context.hidden |= report.hidden
         context.has_lamp |= report.has_lamp
         context.spare_cameras |= report.spare_cameras
+        context.subjects |= report.subjects
         context.uses_shutter |= report.uses_shutter
         for own, offered in zip(self._stage.variants.offered(), report.variants, strict=True):
             own |= offered

@@ -3,9 +3,10 @@
 from typing import Any
 
 import numpy.typing
-from pxr import Usd, UsdShade
+from pxr import Usd, UsdGeom, UsdShade
 
 from context import Context
+from controls.unread import controls_among
 from shading import values
 from shading.color_spaces import clipped_light, space_of, to_rec709
 from shading.network import is_output, source_of
@@ -22,6 +23,7 @@ class LightInputs:
         # A light is asked for some fifty attributes, and has few of them.
         self.authored = frozenset(prim.GetAuthoredPropertyNames())
         self._names = self.authored.union(prim.GetPrimDefinition().GetPropertyNames())
+        self._controls = controls_among(self.authored)
 
     def attribute(self, name: str) -> Usd.Attribute:
         """The one that gives an input its value. Files from before 2021 have no prefix on a light's inputs."""
@@ -46,6 +48,15 @@ class LightInputs:
             return self.context.constant(self.prim, name, default)
         return self.context.value(self.attribute(name), default)
 
+    def control(self, name: str, default: Any = None) -> Any:
+        """The value of another renderer's control, such as `arnold:camera`, under whichever prefix the light has it."""
+        if name not in self._controls:
+            return default
+        written = self._controls[name]
+        if written.startswith("inputs:"):
+            return self(name, default)
+        return self.context.constant(self.prim, written, default)
+
     def color(self, name: str, default: tuple[float, float, float]) -> Array:
         """In Rec. 709, as four lanes."""
         color = values.lanes(self(name, default))
@@ -54,7 +65,11 @@ class LightInputs:
         return color
 
     def luminance(self) -> Array:
-        brightness = self("intensity", 1) * 2 ** self("exposure", 0)
+        """Arnold's own three factors overrule UsdLux's, as they do in Arnold. On a mesh those names mean nothing."""
+        own = {} if self.prim.IsA(UsdGeom.Gprim) else {name: self.control(f"arnold:{name}") for name in ("intensity", "exposure", "color")}
+        intensity, exposure = (self(name, usual) if own.get(name) is None else own[name] for name, usual in (("intensity", 1), ("exposure", 0)))
+        brightness = intensity * 2**exposure
         if brightness < 0:
             self.context.unsupported(self.prim, "lights", "a light of negative intensity gives no light")
-        return clipped_light(self.color("color", (1, 1, 1)) * brightness, self.context.renders_in_acescg)[:3]
+        color = self.color("color" if own.get("color") is None else self._controls["arnold:color"], (1, 1, 1))
+        return clipped_light(color * brightness, self.context.renders_in_acescg)[:3]

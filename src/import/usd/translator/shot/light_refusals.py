@@ -14,8 +14,8 @@ def refuse_what_is_lacking(get: LightInputs, casts_shadows: bool) -> None:
     filters = [node for name, node in shaders if name.startswith("filters")]
     if any(node not in filters and not _is_its_own_image(get, node) for _, node in shaders):
         context.unsupported(prim, "renderer-nodes", "a light's UsdLux inputs are used, and not its shaders for Arnold")
-    is_tinted = any((*get("shadow:color", ()), *get("primvars:arnold:shadow_color", ())))
-    if casts_shadows and (is_tinted or get("primvars:arnold:shadow_density", 1) != 1):
+    is_tinted = any((*get("shadow:color", ()), *get.control("arnold:shadow_color", ())))
+    if casts_shadows and (is_tinted or get.control("arnold:shadow_density", 1) != 1):
         context.unsupported(prim, "lights", "a light's shadows are black, whatever colour it gives them")
     if casts_shadows and get("shadow:distance", -1) >= 0:
         context.unsupported(prim, "lights", "a light's shadows have no limit of distance")

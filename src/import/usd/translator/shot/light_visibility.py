@@ -1,4 +1,4 @@
-"""Who sees a light: by UsdLux's factors, and by the attributes of Arnold, RenderMan and Karma."""
+"""Who sees a light: by UsdLux's factors, and by the attributes of other renderers."""
 
 import dataclasses
 from typing import Any
@@ -7,14 +7,17 @@ from shot.light_inputs import LightInputs
 from shot.visibility import karma_includes, karma_sets_apart
 
 # The first that a light has decides. Arnold's own is a factor, and the others are switches.
-CAMERA_ATTRIBUTES = (
-    "primvars:arnold:camera",
-    "primvars:arnold:visibility:camera",
-    "primvars:ri:attributes:visibility:camera",
+CAMERA_CONTROLS = (
+    "arnold:camera",
+    "arnold:visibility:camera",
     "ri:attributes:visibility:camera",
     "karma:light:renderlightgeo",
-    "visibleInPrimaryRay",
+    "moonray:visible_in_camera",
+    "cycles:object:visibility:camera",
+    "rpr:object:visibility:camera",
 )
+# MoonRay's choices, by name and by number. The third leaves it to the light's type.
+MOONRAYS_CHOICES = {"force off": 0, "force on": 1, "use default": None, 2: None}
 LARGEST_FACTOR = 1e6
 
 
@@ -45,14 +48,14 @@ class Visibility:
 
 def visibility_of(get: LightInputs, is_seen_by_default: bool) -> Visibility:
     def factor(name: str, arnolds_ray: str, karmas_lobe: str) -> float:
-        is_on = get(f"primvars:arnold:visibility:{arnolds_ray}", True)
-        scale = max(get(name, 1) * get(f"primvars:arnold:{name}", 1), 0)
+        is_on = get.control(f"arnold:visibility:{arnolds_ray}", True)
+        scale = max(get(name, 1) * get.control(f"arnold:{name}", 1), 0)
         return scale if is_on and karma_includes(lobes, karmas_lobe) else 0
 
     lobes = get("karma:light:contribs", "*")
     if karma_sets_apart(lobes) and get("intensity", 1) > 0:
         get.context.unsupported(get.prim, "lights", "its karma:light:contribs cannot set sss, volume or coat apart")
-    has_shadows = get("primvars:arnold:shadow_density", 1) > 0 and get("primvars:arnold:cast_shadows", True)
+    has_shadows = get.control("arnold:shadow_density", 1) > 0 and get.control("arnold:cast_shadows", True)
     return Visibility(
         camera=_camera_factor(get, is_seen_by_default),
         diffuse=factor("diffuse", "diffuse_reflect", "diffuse"),
@@ -62,7 +65,10 @@ def visibility_of(get: LightInputs, is_seen_by_default: bool) -> Visibility:
 
 
 def _camera_factor(get: LightInputs, is_seen_by_default: bool) -> float:
-    if get.visibility.hides_from_camera:
+    said = {name: get.control(name) for name in CAMERA_CONTROLS}
+    moonrays = said["moonray:visible_in_camera"]
+    said["moonray:visible_in_camera"] = MOONRAYS_CHOICES.get(moonrays, moonrays)
+    if get.control("hideForCamera") or get.visibility.hides_from_camera:
         return 0
-    said = (value for name in CAMERA_ATTRIBUTES if (value := get(name)) is not None)
-    return max(float(next(said, is_seen_by_default)), 0)
+    choices = (*said.values(), get("visibleInPrimaryRay"), is_seen_by_default)
+    return max(float(next(one for one in choices if one is not None)), 0)

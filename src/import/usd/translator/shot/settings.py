@@ -3,7 +3,7 @@
 from pxr import Sdf, Usd, UsdRender
 
 from composition.targets import load_targets
-from controls.idle import BLURRED, CURVES, DISPLACED, POINTS, SEEN, SETTINGS, SHAPE
+from controls.idle import SETTINGS
 from controls.unread import refuse_own_controls
 from shading.color_spaces import ACESCG, LINEAR, named_space
 from shot.lights import group_name
@@ -149,8 +149,7 @@ def check_options(context, prim: Usd.Prim) -> None:
         for name, kind in ARNOLD_SHADERS.items():
             if context.get(prim, f"arnold:global:{name}") or context.get(prim, f"arnold:{name}"):
                 context.cannot_read(prim, f"Arnold's {name} cannot be rendered", kind)
-    blurred = [BLURRED] if context.uses_shutter else []
-    refuse_own_controls(context, prim, SETTINGS, SHAPE, SEEN, CURVES, POINTS, DISPLACED, *blurred, read=read)
+    refuse_own_controls(context, prim, SETTINGS, read=read)
 
 
 def check_pass(context, render_pass: Usd.Prim) -> None:
