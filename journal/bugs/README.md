@@ -270,6 +270,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A prototype in a library lost its light's blockers](library-prototype-loses-blockers.md)
 - [A prototype in a library lost its light's links](library-prototype-loses-links.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
+- [A control that Ferry knows for shapes is dropped on a light](light-drops-controls-of-shapes.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md)
 - [A light that grows from nothing stays dark](light-that-grows-from-nothing.md)
@@ -411,6 +412,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An override on the shader of a .mtlx file's surface was lost](surface-shaders-override-is-lost.md)
 - [An asset's folder that was swapped by renames gave a scene of neither version](swapped-folder-mixes-versions.md)
 - [A damaged copy of a texture gave a wrong image](swapped-texture.md)
+- [Controls that turn something off are taken for measures of effort](switches-taken-for-effort.md)
 - [What a prim pointed at in another payload was lost](targets-in-unloaded-payloads.md)
 - [`temperature` had the wrong colour with `"convert_colors": false`](temperature-ignores-acescg.md)
 - [A textured instance depended on its package](textured-instance-depends-on-its-package.md)
@@ -708,6 +710,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Payloads that only other frames show are walked at every frame](hidden-payloads-slow-the-reading.md)
 - [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md)
 - [A hot region with a large cut-out is never copied](hot-cut-outs-get-no-copy.md)
+- [Controls with nothing to act on are refused](idle-controls-are-refused.md)
 - [Each job leaves an empty folder in a folder store for good](image-folders-never-leave-the-store.md)
 - [Accepted frames filled the smaller disks](images-fill-small-disks.md)
 - [Stored images that clients asked for never made way on the disks](images-in-use-never-make-way.md)
