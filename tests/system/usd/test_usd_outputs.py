@@ -97,10 +97,11 @@ class Outputs(CameraTest):
         self.assert_warned_once("no light is in the group")
         self.assert_warned_once("/rim: ")
 
-    def test_a_pass_is_refused_if_it_would_change_the_picture(self):
-        self.info(self.scene(card(), prim("RenderPass", "all", 'uniform token passType = "render"')))
+    def test_a_pass_that_nobody_named_changes_nothing(self):
+        whole = self.picture(self.scene(camera(), card()))
+        self.assertEqual(whole.max(), 1)
         for wish in ("rel collection:matte:includes = </card>", "rel collection:cameraVisibility:excludes = </card>"):
-            self.assert_fails(["info", self.scene(card(), prim("RenderPass", "front", wish))], "/front", "--allow outputs")
+            numpy.testing.assert_array_equal(self.picture(self.scene(camera(), card(), prim("RenderPass", "front", wish))), whole)
 
     def test_settings_have_the_schemas_resolution(self):
         self.assertEqual(self.shot(self.scene(camera(), card(), prim("RenderSettings", "s")))["resolution"], [2048, 1080])

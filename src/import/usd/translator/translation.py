@@ -39,7 +39,8 @@ def translate(request, stream):
     walk_under(world, stage.usd.GetPseudoRoot(), Scope())
 
     with blaming("its render settings"):
-        settings = settings.or_those_at(world.first_settings)
+        settings = settings.or_those_at(next(iter(world.settings_met), None))
+    settings.warn_of_others(world.settings_met)
     framing.choose(settings)
     lights, files, light_shapes = place_lights(context, writer.world.lights, writer.objects)
     settings.warn_of_empty_groups(lights)

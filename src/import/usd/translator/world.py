@@ -10,10 +10,10 @@ from context import Context
 from prototypes import SceneWriter
 from shot.camera import Framing
 from shot.roster import Roster
-from shot.settings import check_options, check_pass
+from shot.settings import check_options
 from stream import blaming
 
-sets_the_frame = TypeTest(UsdGeom.Camera, UsdRender.Settings, UsdRender.Pass)
+sets_the_frame = TypeTest(UsdGeom.Camera, UsdRender.Settings)
 
 
 @dataclasses.dataclass
@@ -23,7 +23,7 @@ class World:
     writer: SceneWriter
     framing: Framing
     roster: Roster
-    first_settings: Sdf.Path | None = None
+    settings_met: list[Sdf.Path] = dataclasses.field(default_factory=list)
 
     def add(self, prim: Usd.Prim, scope: Scope) -> bool:
         """Returns whether the prim gives the shot a light, a camera or settings."""
@@ -44,8 +44,5 @@ class World:
     def _add_to_frame(self, prim: Usd.Prim) -> None:
         if prim.IsA(UsdGeom.Camera):
             self.framing.offer(prim)
-        elif prim.IsA(UsdRender.Settings):
-            self.first_settings = self.first_settings or prim.GetPath()
         else:
-            with blaming(prim.GetPath()):
-                check_pass(self.context, prim)
+            self.settings_met.append(prim.GetPath())

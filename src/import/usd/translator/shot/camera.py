@@ -149,7 +149,7 @@ class Framing:
 
     def _needs_vectors(self) -> bool:
         request = self._context.request
-        return request.needs_vectors or ("motion" in self._settings.shot_keys["aovs"] and not request.forgoes_vectors)
+        return request.needs_vectors or (self._settings.has_vectors and not request.forgoes_vectors)
 
     def _is_sharp(self) -> bool:
         return bool(self._settings.get("disableMotionBlur") or self._settings.get("instantaneousShutter"))

@@ -6,17 +6,33 @@ import re
 from pxr import Usd
 
 from context import Context
+from shading.color_spaces import Space
 from shot.lights import group_name
+from shot.output_controls import VariableOptions
 
 # No standard names the raw sources. These are Hydra's and the renderers' usual names, in lower case.
 RAW_SOURCES = {
-    **dict.fromkeys(("a", "alpha", "beauty", "c", "ci", "color", "rgb", "rgba", "samplecount"), "beauty"),
-    **dict.fromkeys(("albedo", "basecolor", "diffuse_albedo"), "albedo"),
-    **dict.fromkeys(("n", "nn", "nworld", "__nworld", "normal", "hitn"), "normal"),
+    **dict.fromkeys(("a", "alpha", "beauty", "c", "ci", "color", "rgb", "rgba"), "beauty"),
+    **dict.fromkeys(("samplecount", "pixelsamples"), "samples"),
+    **dict.fromkeys(("albedo", "basecolor", "diffuse_albedo", "denoise_albedo", "export_basecolor"), "albedo"),
+    **dict.fromkeys(("n", "nn", "nworld", "__nworld", "normal", "hitn", "hitn_facing"), "normal"),
     **dict.fromkeys(("z", "pz", "hitpz", "depth", "cameradepth"), "depth"),
     **dict.fromkeys(("p", "pworld", "__pworld", "position", "hitp"), "position"),
-    **dict.fromkeys(("cryptoobject", "crypto_object", "cryptoprimitives"), "cryptomatte"),
+    **dict.fromkeys(("cryptoobject", "cryptoprimitives", *(f"crypto_object{rank}" for rank in ("", "00", "01", "02"))), "cryptomatte"),
     **dict.fromkeys(("motionvector", "motionvectors", "motion_vector", "motionfore", "vector"), "motion"),
+}
+# In Karma's `ray:` namespace, these have other meanings. Ferry's layers leave holdouts out, as its prefix `noholdouts;` asks.
+KARMA_RAY_SOURCES = {"hit": "beauty", "p": None}
+KARMA_RAY = re.compile(r"ray:(?:noholdouts?;)?(.*)")
+KARMA_ALBEDO = re.compile(r"C(D|<RD>|\[DV\])A")
+KARMA_OBJECTS = "__name"
+# Every image has the first two. Each layer has the filters that ask for its closest sample, and None stands for any filter.
+ALWAYS_THERE = ("beauty", "samples")
+CLOSEST_FILTERS: dict[str, tuple[str, ...] | None] = {
+    **dict.fromkeys(("normal", "position", "motion"), ("closest", "zmin")),
+    "depth": ("closest", "zmin", "min"),
+    "samples": None,
+    "cryptomatte": None,
 }
 # These renderers have one letter for both glossy and smooth scattering. Each is known by its namespace.
 SPECULAR_LETTERS = {"arnold": "S", "ri": "S", "karma": "G"}
@@ -46,24 +62,41 @@ WHOLE_BEAUTY = re.compile(r"(lpe:)?C\.\*|((lpe:)?C\.|lpe:C\[DS\])\*\[(L|<L\.>)OB
 
 @dataclasses.dataclass(frozen=True)
 class Layer:
-    name: str  # "beauty", one of a shot's `aovs`, or that of the expression.
+    name: str  # One of ALWAYS_THERE, one of a shot's `aovs`, or that of the expression.
     expression: str | None = None
     groups: tuple[str, ...] = ()  # Of lights.
+    is_a_guess: bool = False  # The source is a lobe's name and then a group's, unless no light is in that group.
 
 
-def layers_of(context: Context, variables: dict[Usd.Prim, list[Usd.Prim]]) -> dict[Usd.Prim, Layer]:
-    """Each variable comes with the products and the settings that list it. Those that are refused are left out."""
+def layers_of(context: Context, variables: dict[Usd.Prim, list[Usd.Prim]], space: Space) -> dict[Usd.Prim, Layer]:
+    """Each variable comes with the products and the settings that list it. Those whose source is refused are left out."""
     layers = {}
     for variable, owners in variables.items():
-        source = _source_of(context, variable)
-        kind = context.get(variable, "sourceType", "raw")
-        if kind == "lpe" or source.startswith("lpe:"):
-            layers[variable] = _layer_of_expression(context, variable, source, owners)
-        elif kind != "primvar" and (layer := _raw_layer(source)):
-            layers[variable] = layer
-        else:
-            context.unsupported(variable, "outputs", f'Ferry has no layer for the {kind} source "{source}", so it is left out')
+        options = VariableOptions(context, variable)
+        if not (layer := _layer_of(context, variable, options, owners)):
+            continue
+        filters = CLOSEST_FILTERS.get(layer.name, ()) if layer.expression is None else ()
+        is_closest = filters is not None and options.asks_for_closest(filters)
+        options.refuse_the_rest(space)
+        layers[variable] = Layer(f"closest_{layer.name}") if is_closest else layer
     return layers
+
+
+def _layer_of(context: Context, variable: Usd.Prim, options: VariableOptions, owners: list[Usd.Prim]) -> Layer | None:
+    source = _source_of(context, variable)
+    kind = context.get(variable, "sourceType", "raw")
+    layer: Layer | None
+    if kind == "lpe" or source.startswith("lpe:"):
+        layer = _layer_of_expression(variable, options.name, source, owners)
+    elif kind == "primvar":
+        layer = Layer("cryptomatte") if source == KARMA_OBJECTS else None
+    else:
+        layer = _raw_layer(source)
+    if layer and (layer == Layer("cryptomatte") or not options.is_cryptomatte):
+        return layer
+    what = "Cryptomatte" if options.is_cryptomatte else "layer"
+    context.unsupported(variable, "outputs", f'Ferry has no {what} for the {kind} source "{source}", so it is left out')
+    return None
 
 
 def _source_of(context: Context, variable: Usd.Prim) -> str:
@@ -74,16 +107,32 @@ def _source_of(context: Context, variable: Usd.Prim) -> str:
 def _raw_layer(source: str) -> Layer | None:
     if source.startswith(ARNOLD_GROUP):
         return Layer("light_groups", groups=tuple({source.removeprefix(ARNOLD_GROUP)} - {"*"}))
-    name = source.lower().removeprefix("ray:")
+    name = source.lower()
+    if of_karma := KARMA_RAY.fullmatch(name):
+        known = (RAW_SOURCES | KARMA_RAY_SOURCES).get(of_karma[1])
+        return Layer(known) if known else None
     if name in ARNOLD_SOURCES:
         return Layer(name, ARNOLD_SOURCES[name])
-    return Layer(RAW_SOURCES[name]) if name in RAW_SOURCES else None
+    return Layer(RAW_SOURCES[name]) if name in RAW_SOURCES else _lobe_of_a_group(source)
 
 
-def _layer_of_expression(context: Context, variable: Usd.Prim, source: str, owners: list[Usd.Prim]) -> Layer:
+def _lobe_of_a_group(source: str) -> Layer | None:
+    """Arnold puts a light group's name, or `*` for every group, after that of a lobe."""
+    lobe = max((name for name in ARNOLD_SOURCES if source.startswith(f"{name}_") and name != "emission"), key=len, default=None)
+    if not lobe:
+        return None
+    group = source.removeprefix(f"{lobe}_")
+    if group == "*":
+        return Layer(source, ARNOLD_SOURCES[lobe])
+    return Layer(group_name(source), f"{ARNOLD_SOURCES[lobe].removesuffix('L')}<L.'{group_name(group)}'>", (group,), is_a_guess=True)
+
+
+def _layer_of_expression(variable: Usd.Prim, name: str, source: str, owners: list[Usd.Prim]) -> Layer:
     if WHOLE_BEAUTY.fullmatch("".join(source.split())):
         return Layer("beauty")
-    namespaces = {part for prim in (variable, *owners) for name in prim.GetAuthoredPropertyNames() for part in name.split(":")[:-1]}
+    if KARMA_ALBEDO.fullmatch("".join(source.split())):
+        return Layer("albedo")
+    namespaces = {part for prim in (variable, *owners) for one in prim.GetAuthoredPropertyNames() for part in one.split(":")[:-1]}
     if source.startswith("lpe:"):
         namespaces.add("ri")
     letters = {letter: "[GS]" for namespace, letter in SPECULAR_LETTERS.items() if namespace in namespaces}
@@ -91,6 +140,5 @@ def _layer_of_expression(context: Context, variable: Usd.Prim, source: str, owne
     def respell(match: re.Match[str]) -> str:
         return letters.get(match[0], match[0]) if match[1] is None else f"'{group_name(match[1])}'"
 
-    name = context.get(variable, "driver:parameters:aov:name", "") or variable.GetName()
     expression = re.sub(r"'([^']*)'|[GS]", respell, source.removeprefix("lpe:"))
-    return Layer(group_name(str(name)), expression, tuple(re.findall(r"<L\.*'([^']+)'", source)))
+    return Layer(group_name(name), expression, tuple(re.findall(r"<L\.*'([^']+)'", source)))

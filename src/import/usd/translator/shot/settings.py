@@ -1,13 +1,18 @@
 """The stage's render settings."""
 
+import fnmatch
+from collections.abc import Collection
+
 from pxr import Sdf, Usd, UsdRender
 
 from composition.targets import load_targets
 from controls.idle import SETTINGS
 from controls.unread import refuse_own_controls
-from shading.color_spaces import ACESCG, LINEAR, named_space
+from shading.color_spaces import ACESCG, LINEAR, Space, named_space
+from shot.effort import effort_keys
 from shot.lights import group_name
-from shot.render_vars import layers_of
+from shot.output_controls import check_file_options, is_deep
+from shot.render_vars import ALWAYS_THERE, layers_of
 
 # All products share one image, so they must agree in these and in their camera.
 OF_THE_FRAME = (
@@ -21,6 +26,9 @@ OF_THE_FRAME = (
 )
 # Each names a graph of shaders, and has the kind under which that is refused.
 ARNOLD_SHADERS = {"atmosphere": "volumes", "background": "renderer-nodes", "shader_override": "renderer-nodes"}
+# These overrule USD's renderingColorSpace. Arnold's own colour manager has two more names for linear Rec. 709.
+ARNOLD_SPACES = ("arnold:global:color_space_linear", "arnold:color_manager:color_space_linear", "arnold:color_space_linear")
+ARNOLD_REC709 = ("linear", "sRGB")
 
 
 class RenderSettings:
@@ -28,20 +36,25 @@ class RenderSettings:
 
     def __init__(self, context, path=None):
         self._context = context
+        self._arnold_options = None
         self._settings = self._find(path)
+        self._options = self._settings or self._arnold_options
         products = self._flat_products()
         self._prims = [prim for prim in (*products[:1], self._settings) if prim]
         self.purposes = set(self.get("includedPurposes", ["default", "render"]))
         purposes = self.get("materialBindingPurposes", ["full", ""])
         self.binding_purposes = tuple("" if purpose == "allPurpose" else purpose for purpose in purposes)
-        aovs = self._aovs([product for product in products if self._shares_the_frame(product)])
-        self.shot_keys = {"aovs": aovs, "planar_depth": "depth" in aovs}
-        space = self.get("renderingColorSpace", "")
-        if space and named_space(context, space) == ACESCG:
+        with context.recording() as read:
+            self._space = self._rendering_space()
+            effort = effort_keys(context, self._options) if self._options else {}
+        # No samples of a lobe turn that lobe off, which has yet to be checked.
+        self._read = {path for path in read if not fnmatch.fnmatchcase(path.name, "*:GI_*_samples")}
+        self._products = [product for product in products if self._shares_the_frame(product)]
+        aovs = self._aovs(self._products)
+        self.has_vectors = "motion" in aovs or "closest_motion" in aovs
+        self.shot_keys = effort | {"aovs": aovs, "planar_depth": "depth" in aovs or "closest_depth" in aovs}
+        if self._space == ACESCG:
             self.shot_keys["color_space"] = "acescg"
-        elif space and named_space(context, space) != LINEAR:
-            text = f'Ferry cannot render in the colour space "{space}", and uses linear Rec. 709'
-            context.unsupported(self._settings, "color-spaces", text)
 
     def or_those_at(self, path):
         """For a stage whose settings may be in a payload, where they are met too late to choose what is drawn."""
@@ -62,13 +75,26 @@ class RenderSettings:
     def warn_of_empty_groups(self, lights: list[dict]) -> None:
         """Their layers would be black."""
         groups = {"default", *(light.get("group") for light in lights)}
-        for path, group in self._groups:
-            if group_name(group) not in groups:
+        for path, layer in self._layers.items():
+            for group in (group for group in layer.groups if group_name(group) not in groups):
+                if layer.is_a_guess:
+                    text = f'Ferry has no layer for the raw source "{layer.name}", since no light is in a group "{group}"'
+                    self._context.stream.unsupported(path, "outputs", text)
+                    continue
                 self._context.stream.warn(path, f'no light is in the group "{group}", so the image has no light of it')
 
     def check_controls(self) -> None:
-        for prim in self._prims:
-            check_options(self._context, prim)
+        for product in self._products:
+            check_options(self._context, product, check_file_options(self._context, product, self._space))
+        if self._settings:
+            check_options(self._context, self._settings, self._read)
+
+    def warn_of_others(self, met: list[Sdf.Path]) -> None:
+        """Says which settings are used, if the stage has several and names none. `met` has those that the walk has met."""
+        others = [str(path) for path in met if self._settings and path != self._settings.GetPath()]
+        if others and not self._context.stage.usd.GetMetadata("renderSettingsPrimPath"):
+            text = f"these render settings are used, since they are the first; name {others[0]} or any others in renderSettingsPrimPath"
+            self._context.warn(self._settings, text)
 
     def camera(self) -> Sdf.Path | None:
         return self._camera_of(self._prims)
@@ -87,15 +113,27 @@ class RenderSettings:
         if not (settings := path and self._keep(Sdf.Path(path))):
             if path:
                 self._context.stream.warn(path, "the stage names these render settings, which do not exist")
-            settings = next(
-                (prim for prim in Usd.PrimRange.Stage(stage.usd) if prim.IsA(UsdRender.Settings)), None
-            )
-        return settings and stage.load(settings)
+            for prim in Usd.PrimRange.Stage(stage.usd):
+                if prim.IsA(UsdRender.Settings):
+                    return stage.load(prim)
+                if not self._arnold_options and prim.GetTypeName() == "ArnoldOptions":
+                    self._arnold_options = prim
+            return None
+        return stage.load(settings)
+
+    def _rendering_space(self) -> Space:
+        arnolds = next(filter(None, (self._options and self._context.get(self._options, name) for name in ARNOLD_SPACES)), "")
+        name = arnolds or self.get("renderingColorSpace", "")
+        space = named_space(self._context, name) if name and arnolds not in ARNOLD_REC709 else LINEAR
+        if space in (LINEAR, ACESCG):
+            return space
+        self._context.unsupported(self._options, "color-spaces", f'Ferry cannot render in the colour space "{name}", and uses linear Rec. 709')
+        return LINEAR
 
     def _flat_products(self) -> list[Usd.Prim]:
         products = []
         for product in self._active_targets_of(self._settings, "products") if self._settings else ():
-            if "deep" in self._context.get(product, "productType", "").lower():
+            if is_deep(self._context, product):
                 self._context.cannot_read(product, "Ferry writes no deep image", "deep-images")
             else:
                 products.append(product)
@@ -116,8 +154,8 @@ class RenderSettings:
         for product in products:
             for variable in self._active_targets_of(product, "orderedVars"):
                 variables.setdefault(variable, [self._settings]).append(product)
-        layers = {prim.GetPath(): layer for prim, layer in layers_of(self._context, variables).items()}
-        self._groups = [(path, group) for path, layer in layers.items() for group in layer.groups]
+        layers = {prim.GetPath(): layer for prim, layer in layers_of(self._context, variables, self._space).items()}
+        self._layers = layers
         # Ferry itself reads these, and adds them to the shot unless it refuses them.
         self.light_paths = [
             {"place": str(path), "item": f"{layer.name}={layer.expression}"}
@@ -125,7 +163,7 @@ class RenderSettings:
             if layer.expression is not None
         ]
         names = (layer.name for layer in layers.values() if layer.expression is None)
-        return [name for name in dict.fromkeys(names) if name != "beauty"]
+        return [name for name in dict.fromkeys(names) if name not in ALWAYS_THERE]
 
     def _active_targets_of(self, prim: Usd.Prim, name: str) -> list[Usd.Prim]:
         targets = {path: self._keep(path) for path in self._targets_of(prim, name)}
@@ -143,21 +181,10 @@ class RenderSettings:
         return self._context.stage.find(path, needed_by=Sdf.Path.absoluteRootPath)
 
 
-def check_options(context, prim: Usd.Prim) -> None:
+def check_options(context, prim: Usd.Prim, judged: Collection[Sdf.Path] = ()) -> None:
     """Of settings, a product or Arnold's own options. Karma's also hold the defaults of every object's controls."""
     with context.recording() as read:
         for name, kind in ARNOLD_SHADERS.items():
             if context.get(prim, f"arnold:global:{name}") or context.get(prim, f"arnold:{name}"):
                 context.cannot_read(prim, f"Arnold's {name} cannot be rendered", kind)
-    refuse_own_controls(context, prim, SETTINGS, read=read)
-
-
-def check_pass(context, render_pass: Usd.Prim) -> None:
-    """Ferry renders the stage whole, which is the picture of a pass that takes nothing away."""
-    for name, has_all in (("renderVisibility", True), ("cameraVisibility", True), ("prune", False), ("matte", False)):
-        collection = Usd.CollectionAPI(render_pass, name)
-        has_root = bool(collection.GetIncludeRootAttr().Get())
-        exceptions = collection.GetExcludesRel() if has_all else collection.GetIncludesRel()
-        if has_root != has_all or exceptions.GetTargets() or collection.GetMembershipExpressionAttr().Get():
-            context.cannot_read(render_pass, f"Ferry runs no render pass, and this one has its own {name}", "outputs")
-            return
+    refuse_own_controls(context, prim, SETTINGS, read={*read, *judged})
