@@ -190,7 +190,7 @@ ImportOptions ShotOptions::import_options_for(const ShotText& text, const Import
   const std::optional<double> time = time_of(given, frame);
   options.shutter = text.shutter_at(time);
   options.needs_vectors = !(options.shutter > 0) && !options.forgoes_vectors &&
-                          (aovs_ ? aovs_->motion : text.asks_for_vectors(time));
+                          (aovs_ ? aovs_->has_motion() : text.asks_for_vectors(time));
   return options;
 }
 
@@ -217,7 +217,7 @@ ShotText::Laying ShotOptions::laying(const ImportOptions& given, FrameNumber fra
   };
   return {.frame = time_of(given, frame),
           .on_lost_motion = on_lost_motion,
-          .has_vectors = aovs_ ? std::optional(aovs_->motion) : std::nullopt};
+          .has_vectors = aovs_ ? std::optional(aovs_->has_motion()) : std::nullopt};
 }
 
 void ShotOptions::warn_if_frozen(const ShotText& text) const {

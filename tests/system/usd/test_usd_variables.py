@@ -3,7 +3,7 @@
 import numpy
 
 from harness import read_exr
-from test_usd_camera import CameraTest, camera, card, settings
+from test_usd_camera import SLIDE, CameraTest, camera, card, moved, settings
 from test_usd_outputs import product
 from usd_stages import prim
 
@@ -54,6 +54,19 @@ class Filters(VariablesTest):
                 self.assertEqual((shot["aovs"], shot["planar_depth"]), (["closest_depth"], True))
         for source, layer in {"P": "position", "N": "normal", "motionvector": "motion"}.items():
             self.assertEqual(self.aovs(source, CLOSEST[0]), [f"closest_{layer}"])
+
+    def test_a_sharp_frame_has_closest_vectors_however_they_are_asked_for(self):
+        def vectors(*options, outputs=()):
+            stage = self.scene(camera(), card(0.25, moved(SLIDE)), *(outputs or [settings()]))
+            self.ferry("render", stage, "--spp", 1, *options, "-o", "out.exr")
+            return read_exr(self.folder / "out.exr")["motion.X"]
+
+        mean = vectors("--aovs", "motion")
+        self.assertGreater(mean.max(), 1)
+        outputs = settings("rel products = </p>"), product("p", ["v"]), variable("v", "motionvector", CLOSEST[0])
+        shot = self.write("shot.json", '{"aovs": ["closest_motion"]}')
+        for closest in (vectors("--aovs", "closest_motion"), vectors("--shot", shot), vectors(outputs=outputs)):
+            numpy.testing.assert_allclose(closest, mean, rtol=1e-6)
 
     def test_a_stage_may_ask_for_the_mean_as_well(self):
         variables = variable("mean", "Z", 'string arnold:filter = "gaussian_filter"'), variable("closest", "Z", CLOSEST[0])

@@ -13,6 +13,12 @@ from controls.idle import is_close
 from controls.unread import RENDERERS
 from shading.color_spaces import Space, named_space
 
+
+def _any_of(names: str) -> re.Pattern[str]:
+    """A `*` in a name stands for any text."""
+    return re.compile("|".join(map(fnmatch.translate, names.split())))
+
+
 # Every host and renderer has its own prefix for the same few options. This finds an option's bare name.
 OF_A_VARIABLE = re.compile(
     rf"(?:(?:ri:)?driver:parameters:aov:|ri:displayChannel:|karma:plane:|(?:driver:)?parameters:|driver:|husk:|(?=(?:{RENDERERS}):))"
@@ -22,16 +28,16 @@ OF_A_VARIABLE = re.compile(
 OF_A_PRODUCT = re.compile(r"(?:(?:ri:)?driver:(?:parameters:)?(?:husk:)?|husk:|ri:displayDriver:|arnold:(?:driver_\w+:|(?!global:|driver_)))(?!input$)(.+)")
 
 # These name a layer or a file, or choose the file's form, which is for `-o` and the shot's `half_floats` to do.
-HARMLESS_IN_FILES = """
+HARMLESS_IN_FILES = _any_of("""
     name filename format image_format type *[cC]ompression* tiled dither half_precision quality append autocrop mkdirs makemips
     multipart preserve_layer_name skip_alpha output_padded asrgba storage exrpixeltype OpenEXR:* PNG:* JPEG:* TIFF:* artist comment hostname
     custom_attributes metadata* *_tolerance *_half_precision subpixel_merge use_RGB_opacity layer_enable_filtering default_delegate
-""".split()
+""")
 # A filter's parameters only shape a mean, or belong to a filter that is refused.
-HARMLESS_IN_VARIABLES = """
+HARMLESS_IN_VARIABLES = _any_of("""
     channel_prefix channel_lower_rgb layer_name multiSampled clearValue bypassSave width filterwidth *_filter:* relativepixelvariance
     cryptomatterank cryptomattesidecar
-""".split()
+""")
 # Each of these changes nothing at these values, or when it is empty.
 IDLE: dict[str, tuple[Any, ...]] = {
     "utilitypathexpression": ("CO",),
@@ -47,12 +53,10 @@ COLOR_SPACES = ("color_space", "output_colorspace", "source_colorspace")
 
 FILTER_OPTIONS = ("filter", "rule", "math_filter")
 # Ferry takes every mean with the shot's own pixel filter.
-MEANS = frozenset(
-    """
+MEANS = _any_of("""
     average filter ubox box gauss gaussian triangle bartlett cone disk cook cubic video hanning blackman blackmanharris catrom catmullrom
     separablecatmullrom mitchell mitnet sinc lanczos bessel cryptomatte
-    """.split()
-)
+""")
 MOONRAY_FILTERS = dict(enumerate(("average", "sum", "min", "max", "force_consistent_sampling", "closest")))
 
 
@@ -70,14 +74,10 @@ def _options(context: Context, prim: Usd.Prim, pattern: re.Pattern[str]) -> Iter
             yield one.GetName(), found[1], value
 
 
-def _is_among(name: str, patterns: list[str]) -> bool:
-    return any(fnmatch.fnmatchcase(name, pattern) for pattern in patterns)
-
-
 def _changes_nothing(context: Context, name: str, value: Any, space: Space) -> bool:
     if name in COLOR_SPACES:
         return value in ("auto", "linear", "scene_linear", "raw", "Raw", "data") or named_space(context, str(value)) == space
-    return _is_among(name, HARMLESS_IN_FILES) or any(is_close(value, idle) for idle in IDLE.get(name, ()))
+    return bool(HARMLESS_IN_FILES.match(name)) or any(is_close(value, idle) for idle in IDLE.get(name, ()))
 
 
 def _filter_name(value: Any) -> str:
@@ -108,7 +108,7 @@ class VariableOptions:
         """`closest` has the filters that mean the closest sample for this layer. Any other that is not a mean is refused."""
         is_asked = False
         for full, bare, value in self._options:
-            if bare not in FILTER_OPTIONS or (name := _filter_name(value)) in MEANS:
+            if bare not in FILTER_OPTIONS or MEANS.match(name := _filter_name(value)):
                 continue
             is_asked |= name in closest
             if name not in closest:
@@ -119,7 +119,7 @@ class VariableOptions:
         """`space` is the colour space of the image."""
         for full, bare, value in self._options:
             name = re.sub(r"^driver_\w+:", "", bare)
-            if name in (*FILTER_OPTIONS, "cryptomatte") or _is_among(name, HARMLESS_IN_VARIABLES):
+            if name in (*FILTER_OPTIONS, "cryptomatte") or HARMLESS_IN_VARIABLES.match(name):
                 continue
             if not _changes_nothing(self._context, name, value, space):
                 self._context.unsupported(self._variable, "outputs", f"its {full} is ignored", full)
