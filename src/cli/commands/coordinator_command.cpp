@@ -144,6 +144,7 @@ void run_coordinator(const CoordinatorCommand& command) {
   const std::string& url = access.url;
   std::optional<HttpServer::Security> security;
   if (node.secrets) {
+    make_only_private_files();
     const TokenStore store = node.secrets->tokens();
     security = {*access.tls, std::make_shared<TokenCache>(store, store.read())};
   }

@@ -102,6 +102,7 @@ void run_worker(const WorkerCommand& command) {
 
   const NodeOptions& node = command.node;
   const std::optional<Bits256> key = node.farm_key();
+  if (node.secrets) make_only_private_files();
   AsioRuntime runtime(node.name, threads, node.log);
   LocalDisk disk(command.data_dir);
   TcpTransport transport(runtime, node.listen, node.advertised_host(node.listen),

@@ -134,6 +134,8 @@ std::string read_password(const fs::path& path) {
   return text;
 }
 
+void make_only_private_files() { ::umask(S_IRWXG | S_IRWXO); }
+
 void write_secret_file(const fs::path& path, std::string_view text) {
   const PrivateFiles all;
   write_file_atomically(path, bytes_of(text));

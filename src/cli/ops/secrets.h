@@ -52,6 +52,9 @@ void check_exposure(const std::string& option, const HostPort& listen,
 // Returns the file's first line. Throws BadInput if that is empty, or anybody may read it.
 std::string read_password(const std::filesystem::path& path);
 
+// Closes to other users every file and folder that this process or its children make from now on.
+void make_only_private_files();
+
 // Writes the file atomically, readable only by its owner.
 void write_secret_file(const std::filesystem::path& path, std::string_view text);
 

@@ -15,6 +15,7 @@
 #include "cli/ops/local_farm/etcd_members.h"
 #include "cli/ops/local_farm/farm_plan.h"
 #include "cli/ops/local_farm/memory_cgroup.h"
+#include "cli/ops/local_farm/private_folders.h"
 #include "cli/ops/local_farm/processes.h"
 #include "cli/ops/local_farm/readiness.h"
 #include "cli/ops/signals.h"
@@ -222,7 +223,7 @@ void start_processes(FarmRecord& farm) {
   const auto start = [&](FarmProcess& process) {
     if (!process.cgroup.empty()) make_memory_cgroup(process.cgroup, farm.settings.worker_memory);
     fs::create_directories(process.data_dir);
-    if (farm.settings.secure) fs::permissions(process.data_dir, fs::perms::owner_all);
+    if (farm.settings.secure) close_folder(process.data_dir);
     process.pid =
         start_detached(process, process.role == "worker" ? worker_niceness(farm.settings) : 0);
     if (const auto running = RunningProcess::with_pid(process.pid)) started.push_back(*running);
@@ -261,12 +262,20 @@ FarmRecord start_local_farm(const fs::path& folder, const FarmChanges& changes) 
         "use another folder",
         dir.string());
   }
+  const FarmSettings before = farm.settings;
+  farm.settings = changed(before, changes);
+  if (farm.settings.secure) make_only_private_files();
   if (farm.processes.empty())
     write_file_atomically(dir / kIdentityFile, bytes_of(to_hex(draw_secret())));
-  farm.settings = changed(farm.settings, changes);
   require_a_store_of_its_own(farm, dir);
   if (changes.store && changes.store->starts_with('/')) fs::create_directories(*changes.store);
   stop_processes(farm, dir);
+  if (farm.settings.secure) {
+    // Earlier releases left these open, and so may whoever copied the farm or its store.
+    close_folder(dir / "logs");
+    close_store(before.store);
+    close_store(farm.settings.store);
+  }
   wait_for_etcd_addresses(farm);
   farm.dir = dir;
 

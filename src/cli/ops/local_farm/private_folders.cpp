@@ -1,0 +1,38 @@
+#include "cli/ops/local_farm/private_folders.h"
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+
+#include "base/error.h"
+#include "protocol/stored/store_keys.h"
+
+namespace ferry {
+
+void close_folder(const std::filesystem::path& folder) {
+  constexpr mode_t kForOthers = S_IRWXG | S_IRWXO;
+  struct stat status {};
+  if (stat(folder.c_str(), &status) != 0 || !S_ISDIR(status.st_mode) ||
+      status.st_uid != geteuid() || (status.st_mode & kForOthers) == 0)
+    return;
+  if (chmod(folder.c_str(), status.st_mode & ALLPERMS & ~kForOthers) != 0)
+    throw Failure("{}: cannot close it to other users: {}", folder.string(), std::strerror(errno));
+}
+
+void close_store(const std::string& location) {
+  if (!location.starts_with('/')) return;
+  const std::filesystem::path store = location;
+  close_folder(store / StoreKeys::kBackups);
+  close_folder(store / StoreKeys::kTombstones);
+  std::error_code absent;
+  for (const auto& child : std::filesystem::directory_iterator(store, absent)) {
+    const std::string name = child.path().filename();
+    // A farm's folder is named by its id.
+    if (name.size() == 16 && name.find_first_not_of("0123456789abcdef") == std::string::npos &&
+        exists(store / StoreKeys::around(name + "/").marker(), absent))
+      close_folder(child.path());
+  }
+}
+
+}  // namespace ferry

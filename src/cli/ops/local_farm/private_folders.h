@@ -1,0 +1,15 @@
+#pragma once
+
+#include <filesystem>
+
+namespace ferry {
+
+// Takes all access to the folder from other users. It leaves alone a folder that is absent, or is
+// another user's.
+void close_folder(const std::filesystem::path& folder);
+
+// Does the same to the folders that farms have made in a store. The store's own folder stays as it
+// is, since it may hold other people's files. A store that is no folder is ignored.
+void close_store(const std::string& location);
+
+}  // namespace ferry
