@@ -5,34 +5,10 @@
 namespace ferry {
 namespace {
 
-constexpr int kMaxSpans = 32;
 constexpr int kMaxListed = 32;
-constexpr uint64_t kLeastLeap = 1 << 24;
 constexpr double kLatestNanosecond = 0x1p62;
 // A heartbeat that is late makes its worker's clock seem behind.
 constexpr double kSlackSeconds = 5;
-
-// Each span counts as `reach` longer than it is.
-bool covers(const google::protobuf::RepeatedPtrField<pb::HistoryRecord::Span>& spans,
-            uint64_t serial, uint64_t reach = 0) {
-  return std::ranges::any_of(spans, [&](const auto& span) {
-    return span.first() <= serial && serial <= span.last() + reach;
-  });
-}
-
-uint64_t time_of(const pb::RecordCopy& copy) {
-  return copy.has_unix_nanoseconds() ? copy.unix_nanoseconds() : copy.serial();
-}
-
-// Whether `lower` is of a run that led up to `higher`, and so was over before it, though etcd may
-// have forgotten that part. With no date, it is enough that such a run pushed its serial ahead,
-// since the serial then tells no time.
-bool follows(const pb::RecordCopy& higher, const pb::RecordCopy& lower) {
-  if (!lower.has_unix_nanoseconds())
-    return covers(higher.earlier(), lower.serial(), kLeastLeap * 2 * kMaxSpans);
-  return covers(higher.earlier(), lower.serial()) ||
-         (!lower.earlier().empty() && covers(higher.earlier(), lower.earlier().rbegin()->first()));
-}
 
 void unlist(pb::HistoryRecord& record, const pb::RecordCopy& copy) {
   auto& listed = *record.mutable_uncopied();
@@ -113,6 +89,13 @@ bool History::has(const pb::HistoryRecord& record, uint64_t serial) {
   return serial == 0 || covers(record.spans(), serial);
 }
 
+bool History::covers(const google::protobuf::RepeatedPtrField<pb::HistoryRecord::Span>& spans,
+                     uint64_t serial, uint64_t reach) {
+  return std::ranges::any_of(spans, [&](const auto& span) {
+    return span.first() <= serial && serial <= span.last() + reach;
+  });
+}
+
 bool History::has_recalled(uint64_t mark) const {
   return std::ranges::count(record_.recalled(), mark) > 0;
 }
@@ -147,13 +130,6 @@ void History::note_copied(const pb::RecordCopy& copy) {
   unlist(record_, copy);
   const auto found = uncopied_.find(copy.key());
   if (found != uncopied_.end() && found->second.serial() <= copy.serial()) uncopied_.erase(found);
-}
-
-bool is_later(const pb::RecordCopy& one, const pb::RecordCopy& other) {
-  if (one.serial() == other.serial()) return false;
-  const auto [lower, higher] = std::ranges::minmax(one, other, {}, &pb::RecordCopy::serial);
-  const bool is_higher_later = follows(higher, lower) || time_of(higher) >= time_of(lower);
-  return is_higher_later == (&higher == &one);
 }
 
 }  // namespace ferry

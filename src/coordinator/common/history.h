@@ -15,6 +15,8 @@ namespace ferry {
 class History {
  public:
   static constexpr const char* kKey = "history";
+  static constexpr int kMaxSpans = 32;
+  static constexpr uint64_t kLeastLeap = 1 << 24;        // From one run of serials to the next.
   using Copies = std::map<std::string, pb::RecordCopy>;  // By key.
 
   History(Runtime& runtime, Election& election, const Election::Entries& entries = {});
@@ -27,6 +29,9 @@ class History {
   uint64_t last_serial() const;
   bool has(uint64_t serial) const { return has(record_, serial); }
   static bool has(const pb::HistoryRecord& record, uint64_t serial);
+  // Whether one of the spans has the serial, if each counts as `reach` longer than it is.
+  static bool covers(const google::protobuf::RepeatedPtrField<pb::HistoryRecord::Span>& spans,
+                     uint64_t serial, uint64_t reach = 0);
   bool has_recalled(uint64_t mark) const;
   // Call it when no worker is left whose copies could be news. All earlier serials then count as
   // had.
@@ -60,8 +65,5 @@ class History {
   std::optional<RunStart> run_start_;  // Of this leader's latest run.
   Copies uncopied_;
 };
-
-// Of two changes, one that led up to the other is the earlier. Otherwise the time of day decides.
-bool is_later(const pb::RecordCopy& one, const pb::RecordCopy& other);
 
 }  // namespace ferry

@@ -115,8 +115,9 @@ void RecordCopier::read_next() {
   const auto take = [this, worker](const pb::RecordCopy& copy) {
     if (!context_.history.has(copy.serial())) return;  // That is left to Recall.
     Entry& entry = round_->by_subject[subject_of(copy)];
-    if (is_later(copy, entry.copy)) entry = {copy};
-    if (copy.serial() == entry.copy.serial()) entry.holders.insert(worker);
+    entry.copies.add(copy);
+    if (std::ranges::count(round_->keepers, worker) > 0)
+      entry.serials_on[worker].insert(copy.serial());
   };
   recall_.read(worker, take, [this](bool has_all) {
     round_->has_failed |= !has_all;
@@ -125,14 +126,15 @@ void RecordCopier::read_next() {
 }
 
 void RecordCopier::give_what_is_lacking() {
-  std::multimap<uint64_t, const Entry*> by_serial;
-  for (const auto& [subject, entry] : round_->by_subject)
-    by_serial.emplace(entry.copy.serial(), &entry);
+  std::multimap<uint64_t, Entry*> by_serial;
+  for (auto& [subject, entry] : round_->by_subject)
+    by_serial.emplace(entry.copies.newest().serial(), &entry);
   const Runtime::Task done = countdown(round_->keepers.size() + 1, [this] { end_round(); });
   for (const WorkerNumber keeper : round_->keepers) {
     const auto copies = std::make_shared<std::vector<pb::RecordCopy>>();
     for (const auto& [serial, entry] : by_serial) {
-      if (!copies->empty() || !entry->holders.contains(keeper)) copies->push_back(entry->copy);
+      if (!copies->empty() || !entry->serials_on[keeper].contains(serial))
+        copies->push_back(entry->copies.newest());
     }
     recall_.give(keeper, copies, [this, done](bool has_all) {
       round_->has_failed |= !has_all;

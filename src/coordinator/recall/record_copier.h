@@ -32,8 +32,8 @@ class RecordCopier {
     Runtime::Task done;
   };
   struct Entry {
-    pb::RecordCopy copy;
-    std::set<WorkerNumber> holders;
+    CopyOrder copies;
+    std::map<WorkerNumber, std::set<uint64_t>> serials_on;  // Of the copies on each keeper.
   };
   struct Round {
     std::vector<WorkerNumber> keepers;

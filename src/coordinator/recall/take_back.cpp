@@ -63,14 +63,16 @@ class Mender {
     std::vector<const pb::RecordCopy*> copies;
     for (auto next = gathering_.copies.lower_bound(prefix);
          next != gathering_.copies.end() && next->first.starts_with(prefix); ++next)
-      copies.push_back(&next->second);
+      copies.push_back(&next->second.newest());
     // Several workers may have had one number, and so one stamp.
     if (prefix == Membership::kPrefix)
       std::ranges::stable_sort(copies, {}, &pb::RecordCopy::serial);
     for (const pb::RecordCopy* copy : copies) {
       pb::RecordCopy stamped;
       stamped.set_serial(Stamps::serial_of(copy->key(), entries_));
-      if (!History::has(history_, copy->serial()) && is_later(*copy, stamped)) (this->*take)(*copy);
+      if (!History::has(history_, copy->serial()) &&
+          gathering_.copies.at(subject_of(*copy)).is_later(*copy, stamped))
+        (this->*take)(*copy);
     }
   }
 
@@ -113,8 +115,8 @@ class Mender {
     } else {
       const auto counts = gathering_.copies.find(counts_key);
       const bool has_counts =
-          counts != gathering_.copies.end() && counts->second.serial() == copy.serial();
-      writes[counts_key] = has_counts ? value_of(counts->second) : std::nullopt;
+          counts != gathering_.copies.end() && counts->second.newest().serial() == copy.serial();
+      writes[counts_key] = has_counts ? value_of(counts->second.newest()) : std::nullopt;
     }
     if (job.ending() != pb::JobRecord::NONE) {
       job.set_ending_order(max(job.ending_order(), farm_.kept_long_enough() + 1));
@@ -182,8 +184,7 @@ std::string subject_of(const pb::RecordCopy& copy) {
 void Gathering::add(const pb::RecordCopy& copy) {
   if (copy.ByteSizeLong() > Transaction::kMaxBytes * 3 / 4) return;
   highest_serial = max(highest_serial, copy.serial());
-  pb::RecordCopy& newest = copies[subject_of(copy)];
-  if (!is_later(newest, copy)) newest = copy;
+  copies[subject_of(copy)].add(copy);
 }
 
 std::vector<Election::Writes> take_back(const Gathering& gathering, Election::Entries& entries) {

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/common/history.h"
+#include "coordinator/recall/copy_order.h"
 
 namespace ferry {
 
@@ -8,11 +8,11 @@ namespace ferry {
 // may have been given out again.
 std::string subject_of(const pb::RecordCopy& copy);
 
-// The copies that some workers have: the newest of each subject.
+// The copies that some workers have.
 struct Gathering {
   void add(const pb::RecordCopy& copy);
 
-  History::Copies copies;
+  std::map<std::string, CopyOrder> copies;  // By subject.
   std::vector<uint64_t> marks;  // Of the workers that had news, and gave all that they have.
   uint64_t highest_serial = 0;  // That a worker has had.
 };

@@ -3,6 +3,8 @@
 #include <gtest/gtest.h>
 
 #include "coordinator/candidate.h"
+#include "coordinator/recall/stamps.h"
+#include "coordinator/recall/take_back.h"
 
 namespace ferry::testing {
 namespace {
@@ -39,11 +41,51 @@ class HistoryTest : public ::testing::Test {
     return {{History::kKey, record.SerializeAsString()}};
   }
 
+  static CopyOrder order_of(const std::vector<pb::RecordCopy>& copies) {
+    CopyOrder order;
+    for (const pb::RecordCopy& copy : copies) order.add(copy);
+    return order;
+  }
+
+  // The order must hold when all the copies are known, and when any two are known alone.
   static void expect_in_order(const std::vector<pb::RecordCopy>& copies) {
     for (size_t one = 0; one < copies.size(); ++one) {
-      for (size_t other = 0; other < copies.size(); ++other)
-        EXPECT_EQ(is_later(copies[one], copies[other]), one > other) << one << " and " << other;
+      for (size_t other = 0; other < copies.size(); ++other) {
+        for (const CopyOrder& order : {order_of(copies), order_of({copies[one], copies[other]})}) {
+          EXPECT_EQ(order.is_later(copies[one], copies[other]), one > other)
+              << one << " and " << other;
+          if (one > other) {
+            EXPECT_NE(order.newest().serial(), copies[other].serial());
+          }
+        }
+      }
     }
+  }
+
+  static uint64_t gathered(const std::vector<pb::RecordCopy>& copies) {
+    Gathering gathering;
+    for (const pb::RecordCopy& copy : copies) gathering.add(copy);
+    Election::Entries etcd;
+    take_back(gathering, etcd);
+    return Stamps::serial_of("names/city", etcd);
+  }
+
+  // The changes of a few terms, each of which starts from the records of some earlier term, and has
+  // a clock that may be wrong. Some changes are sent twice, and so have two dates.
+  std::vector<pb::RecordCopy> random_copies(Random& random) {
+    std::vector<std::vector<pb::RecordCopy>> backups = {{}};
+    std::vector<pb::RecordCopy> copies;
+    for (int terms = 0; terms < 5; ++terms) {
+      std::vector<pb::RecordCopy> had = backups[random.below(backups.size())];
+      History history = term(etcd_after(had));
+      const auto error = [&] { return (random.below(4) - 1.0) * kHour; };
+      had.push_back(copies.emplace_back(change(history, error())));
+      backups.push_back(had);
+      if (random.chance(0.5f)) copies.push_back(change(history, error()));
+      history.clock_correction = [later = error()] { return later; };
+      if (random.chance(0.3f)) copies.push_back(history.dated_copies().at(0));
+    }
+    return copies;
   }
 
   World world_;
@@ -140,6 +182,49 @@ TEST_F(HistoryTest, ASerialThatIsAheadIsNoTimeThoughItsCopyHasNoDate) {
   History restored = term(etcd_after({kept}));
   History next = term(etcd_after({kept, change(restored, 0)}));
   expect_in_order({kept, forgotten, change(next, 0)});
+}
+
+// Compared two at a time, each of these three is later than the one before it, and the first is
+// later than the last.
+TEST_F(HistoryTest, ACopyThatFollowsAWrongClockShowsHowOldThatChangeIs) {
+  History wrong = term(), restored = term();
+  const pb::RecordCopy ahead = change(wrong, kHour), outvoted = change(wrong, 0);
+  const pb::RecordCopy last = change(restored, 0);
+  const std::vector<pb::RecordCopy> copies = {ahead, outvoted, last};
+  std::array<size_t, 3> turn = {0, 1, 2};
+  do {
+    EXPECT_EQ(gathered({copies[turn[0]], copies[turn[1]], copies[turn[2]]}), last.serial());
+  } while (std::ranges::next_permutation(turn).found);
+}
+
+TEST_F(HistoryTest, WhatIsTakenBackDoesNotDependOnTheOrderOfArrival) {
+  Random random(1);
+  for (int round = 0; round < 100; ++round) {
+    std::vector<pb::RecordCopy> copies = random_copies(random);
+    const uint64_t first = gathered(copies);
+    ASSERT_NE(first, 0);
+    for (int shuffles = 0; shuffles < 20; ++shuffles) {
+      for (size_t left = copies.size(); left > 1; --left)
+        std::swap(copies[left - 1], copies[random.below(left)]);
+      ASSERT_EQ(gathered(copies), first) << "in round " << round;
+    }
+  }
+}
+
+TEST_F(HistoryTest, CopiesAreInAStrictWeakOrder) {
+  Random random(2);
+  for (int round = 0; round < 100; ++round) {
+    const std::vector<pb::RecordCopy> copies = random_copies(random);
+    const CopyOrder order = order_of(copies);
+    const auto later = std::bind_front(&CopyOrder::is_later, &order);
+    const auto any = [&] { return copies[random.below(copies.size())]; };
+    for (int triples = 0; triples < 300; ++triples) {
+      const pb::RecordCopy a = any(), b = any(), c = any();
+      ASSERT_FALSE(later(a, b) && later(b, a));
+      ASSERT_TRUE(!later(a, c) || later(a, b) || later(b, c)) << "in round " << round;
+      ASSERT_FALSE(later(a, order.newest()));
+    }
+  }
 }
 
 }  // namespace
