@@ -1,17 +1,30 @@
-# A leader on a former copy of the store acknowledges a backup that is only there
+# A leader on a former copy of the store acknowledged a backup that was only there
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** the tests below.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** the tests below.
 
 **How it showed.** The store was copied to a new share at the same path, a standby kept its mount, and the leader was killed. `ferry backup` exited 0, and the new share had no backup.
 
 **Found by.** An independent tester of the operator's tools.
 
-**Cause.** The copy has the marker and all the data, and the leader alone puts a backup and looks for it. [The doctor](doctor-passes-a-standby-on-a-former-copy.md) names such a coordinator only while another runs.
+**Cause.** The copy has the marker and all the data, and the leader alone put a backup and looked for it. [The doctor](doctor-passes-a-standby-on-a-former-copy.md) names such a coordinator only while another runs.
 
-**Fix.** Only in part. A leader refuses to make a backup while it has lately missed more workers' puts than it has found. That failed to mend the case that first showed: until a worker puts something in that leader's term, nothing tells the two copies apart. A backup begins a new term, so a miss is also unknown to another leader that finishes it. A whole fix has a worker read each backup before it is acknowledged, which takes a new call between the roles.
+**Fix.** Other nodes read a backup, and check its hash, before it is acknowledged (`coordinator/backup/backup_check.h`). That holds too when a request finds its backup already in the store, since an earlier leader may have put it and died.
+Up to five workers are asked. The backup passes if one of them finds it, and no more miss it than find it. One reader would not do, since it might share the leader's mistake, or be the only node that has the wrong mount.
 
-**Test.** `simulator.LeaderOnAFormerCopy.AcknowledgesNoBackupThatIsOnlyThere`, which is marked as expected to fail, and `RefusesBackupsOnceItHasMissedTheWorkersPuts` for the part that is mended.
+A first fix refused backups while the leader had lately missed more workers' puts than it had found. It knew nothing until a worker put something in that leader's term, and it has been removed.
 
-**Cost.** A leader with the right store also refuses backups while most of the workers that have put have the wrong one.
+A farm may be scaled to zero, and there were three choices for a backup with no worker up.
+
+| Option | For | Against |
+|---|---|---|
+| Take the leader's word | No backup is refused | The bug stays, at night, when backups are made |
+| Refuse | It is simple | A farm that scales to zero has no nightly backup |
+| **Have the standby coordinators read it** | Such a farm goes on as before, and a lone coordinator with an old mount is refused | A farm with one coordinator must start a worker for a backup |
+
+If every node that runs has the former copy, then that is the store that the farm uses, and the backup goes there.
+
+**Test.** `simulator.LeaderOnAFormerCopy.AcknowledgesNoBackupThatIsOnlyThere`, which was an expected failure, and `simulator.BackupReaders.*`, of which the five that expect a refusal were seen to fail without the fix.
+
+**Cost.** Up to five reads of each backup's records, 4 MB at a time. A leader with the right store refuses a backup if most of its readers have the wrong one.
 
 **Attempts to break it.** None yet by anyone but its author.

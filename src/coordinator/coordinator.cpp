@@ -24,6 +24,7 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   Endpoint::Handlers on_wire;
   on_wire.call_store = std::bind_front(&StoreReader::serve, store_reader_.get());
   on_wire.on_request = [this](const pb::Request& request, const Endpoint::Respond& respond) {
+    if (request.has_read_backup()) return store_->serve(request.read_backup(), respond);
     if (!leader_) return respond(error_response("this coordinator does not lead"));
     leader_->serve(request, respond);
   };

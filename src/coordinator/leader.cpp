@@ -90,7 +90,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       revocations_(context_, entries),
       inheritance_(context_, directory_, library_, entries),
       store_keeper_(context_, membership_, directory_, put_check_, entries),
-      backup_maker_(context_, directory_, library_, board_, entries),
+      backup_maker_(context_, directory_, library_, board_, backup_check_, entries),
       takeover_(context_, entries),
       drainer_(context_, membership_, blob_copier_, record_copier_, library_, board_),
       api_(context_, membership_, directory_, library_, board_, drainer_),
@@ -251,8 +251,10 @@ void Leader::forget_worker(WorkerNumber worker) {
 
 void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond) {
   if (request.has_gateway()) {
-    if (request.gateway().has_take_roll())
+    if (request.gateway().has_take_roll()) {
+      backup_check_.hear(request.gateway().take_roll());
       return respond(membership_.take_roll(request.gateway().take_roll()));
+    }
     if (!may_answer()) return respond(error_response("it is waiting for the workers to report"));
     if (request.gateway().has_place_upload() || request.gateway().has_place_bake())
       last_upload_ = context_.runtime.now();
@@ -287,11 +289,7 @@ void Leader::handle(const pb::ApiRequest& request, const Reply& reply) {
 void Leader::carry_out(const pb::ApiRequest& request, const Reply& reply) {
   if (request.has_change_backup()) {
     revocations_.record();
-    return reply.catching([&] {
-      if (request.change_backup().action() == pb::BackupChange::MAKE)
-        put_check_.require_the_workers_store();
-      backups_.handle(request, reply);
-    })();
+    return reply.catching([&] { backups_.handle(request, reply); })();
   }
   api_.handle(request, Reply(lifetime_.guard([this, reply](pb::ApiResponse response) {
                 if (response.status() != pb::ApiResponse::OK)

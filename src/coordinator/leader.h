@@ -73,11 +73,13 @@ class Leader {
   SceneShelf shelf_{context_, membership_, directory_, library_};
   PutCheck put_check_{context_, membership_};
   StoreKeeper store_keeper_;
+  BackupCheck backup_check_{context_, membership_};
   BackupMaker backup_maker_;
   Takeover takeover_;
   Drainer drainer_;
   ApiHandler api_;
-  BackupApi backups_{context_, directory_, library_, board_, backup_maker_, takeover_};
+  BackupApi backups_{context_,      directory_,    library_, board_,
+                     backup_maker_, backup_check_, takeover_};
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
 
   bool is_loaded_ = false;  // Heartbeats are ignored until all the jobs are loaded.

@@ -121,6 +121,7 @@ class Worker::Parts {
       case pb::Request::kKeepCopies: return records_.keep(request.keep_copies(), respond);
       case pb::Request::kReadCopies: return records_.read(request.read_copies(), respond);
       case pb::Request::kStoreBlobs: return blob_writer_.serve(request.store_blobs(), respond);
+      case pb::Request::kReadBackup: return store_trial_.serve(request.read_backup(), respond);
       case pb::Request::kPing: return respond(Health::echo(request.ping()));
       default: return storage_.serve(std::move(request), std::move(respond));
     }

@@ -65,9 +65,7 @@ class LeaderOnAFormerCopy : public StoredFarm {
 
 TEST_F(LeaderOnAFormerCopy, AcknowledgesNoBackupThatIsOnlyThere) {
   const bool is_acknowledged = back_up().status() == pb::ApiResponse::OK;
-  testing::known_bug("backup-goes-to-a-former-copy",
-                     !is_acknowledged || !keys_in("backups").empty(),
-                     "the workers' store has no backup");
+  EXPECT_TRUE(!is_acknowledged || !keys_in("backups").empty());
 }
 
 TEST_F(LeaderOnAFormerCopy, RefusesBackupsOnceItHasMissedTheWorkersPuts) {

@@ -34,6 +34,7 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
                             : 0;
   pb::ApiResponse all;
   std::vector<StoreKeys::Backup> named;
+  const ObjectStore::Entry* own = nullptr;
   for (const ObjectStore::Entry& entry : backups) {
     const std::optional<StoreKeys::Backup> backup = StoreKeys::backup_at(entry.key);
     if (!backup || maker_.disowns(entry.key)) continue;
@@ -43,17 +44,17 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
     info.set_is_own(backup->farm == context_.farm.id());
     info.set_bytes(entry.bytes);
     if (backup->name == name && (farm == 0 || backup->farm == farm)) named.push_back(*backup);
+    if (backup->name == name && info.is_own()) own = &entry;
   }
   if (request.has_backups()) return reply.send(std::move(all));
   if (maker_.puts_off(reply)) return;
 
-  const bool is_own = std::ranges::count(named, context_.farm.id(), &StoreKeys::Backup::farm) > 0;
   switch (request.change_backup().action()) {
     case pb::BackupChange::MAKE:
-      if (is_own) return reply.send({});
+      if (own != nullptr) return acknowledge(*own, reply);
       return maker_.make(request.change_backup(), reply);
     case pb::BackupChange::REMOVE:
-      if (!is_own && !named.empty()) throw BadInput("backup {} is another farm's", name);
+      if (own == nullptr && !named.empty()) throw BadInput("backup {} is another farm's", name);
       std::erase_if(named, [&](const auto& backup) { return backup.farm != context_.farm.id(); });
       return remove(name, named, reply);
     case pb::BackupChange::RESTORE:
@@ -72,6 +73,14 @@ void BackupApi::dispatch(const pb::ApiRequest& request, const Entries& backups,
                                request.change_backup().without_pause());
     default: throw BadInput("the action must be make, remove or restore");
   }
+}
+
+// An earlier leader may have put the backup, and died before any other node had read it.
+void BackupApi::acknowledge(const ObjectStore::Entry& backup, const Reply& reply) {
+  check_.check(backup, reply.catching([reply](const std::string& why_not) {
+    if (!why_not.empty()) throw RefusedForNow("the backup is not confirmed: {}", why_not);
+    reply.send({});
+  }));
 }
 
 // A leader that had been deposed might have listed the pin of a later backup of that name.

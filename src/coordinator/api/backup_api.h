@@ -9,12 +9,13 @@ namespace ferry {
 class BackupApi {
  public:
   BackupApi(LeaderContext& context, const BlobDirectory& directory, SceneLibrary& library,
-            JobBoard& board, BackupMaker& maker, Takeover& takeover)
+            JobBoard& board, BackupMaker& maker, BackupCheck& check, Takeover& takeover)
       : context_(context),
         directory_(directory),
         library_(library),
         board_(board),
         maker_(maker),
+        check_(check),
         takeover_(takeover) {}
 
   void handle(const pb::ApiRequest& request, const Reply& reply);
@@ -23,6 +24,7 @@ class BackupApi {
   using Entries = std::vector<ObjectStore::Entry>;
 
   void dispatch(const pb::ApiRequest& request, const Entries& backups, const Reply& reply);
+  void acknowledge(const ObjectStore::Entry& backup, const Reply& reply);
   void remove(const std::string& name, const std::vector<StoreKeys::Backup>& own,
               const Reply& reply);
   void delete_objects(std::vector<std::string> keys, const Reply& reply);
@@ -36,6 +38,7 @@ class BackupApi {
   SceneLibrary& library_;
   JobBoard& board_;
   BackupMaker& maker_;
+  BackupCheck& check_;
   Takeover& takeover_;
   std::optional<StoreNeeds> restored_needs_;  // While a client waits for the end of a restore.
   Lifetime lifetime_;

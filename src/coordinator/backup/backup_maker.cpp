@@ -11,11 +11,13 @@ constexpr const char* kWithoutPause = " without pause";  // It may follow the ke
 }  // namespace
 
 BackupMaker::BackupMaker(LeaderContext& context, const BlobDirectory& directory,
-                         SceneLibrary& library, JobBoard& board, const Election::Entries& entries)
+                         SceneLibrary& library, JobBoard& board, BackupCheck& check,
+                         const Election::Entries& entries)
     : context_(context),
       directory_(directory),
       library_(library),
       board_(board),
+      check_(check),
       discarded_(context, entries) {
   if (!entries.contains(kKey) || !context.store.exists()) return;
   Election::Entries records = entries;
@@ -148,8 +150,8 @@ void BackupMaker::put_pin_and_records() {
   attempt_->next_step = Instant::max();
   const auto put_records = [this](Result<Bytes> snapshot) {
     if (!snapshot.value) return give_up(snapshot.error);
-    put(attempt_->backup.key(), std::move(*snapshot.value),
-        [this] { attempt_->stage = Stage::kPut; });
+    const uint64_t bytes = snapshot.value->size();
+    put(attempt_->backup.key(), std::move(*snapshot.value), [this, bytes] { have_it_read(bytes); });
   };
   attempt_->needs->make_pin([this, put_records](Bytes pin) {
     const std::string key = attempt_->backup.pin(pin);
@@ -172,6 +174,14 @@ void BackupMaker::put(const std::string& key, Bytes bytes, const Runtime::Task& 
     attempt_->next_step = context_.runtime.now() + kCostlyPeriod;
   };
   context_.claim.put(key, std::move(bytes), attempt_->lifetime.guard(hear));
+}
+
+void BackupMaker::have_it_read(uint64_t bytes) {
+  const auto hear = [this](const std::string& why_not) {
+    if (!why_not.empty()) return give_up(why_not);
+    if (attempt_->stage != Stage::kEnding) attempt_->stage = Stage::kPut;
+  };
+  check_.check({attempt_->backup.key(), bytes}, attempt_->lifetime.guard(hear));
 }
 
 void BackupMaker::finish(const Runtime::Task& done) {

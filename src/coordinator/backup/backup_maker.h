@@ -1,5 +1,6 @@
 #pragma once
 
+#include "coordinator/backup/backup_check.h"
 #include "coordinator/backup/discarded_backups.h"
 #include "coordinator/backup/store_needs.h"
 
@@ -18,7 +19,7 @@ class BackupMaker {
   static constexpr const char* kKey = "backing-up";
 
   BackupMaker(LeaderContext& context, const BlobDirectory& directory, SceneLibrary& library,
-              JobBoard& board, const Election::Entries& entries);
+              JobBoard& board, BackupCheck& check, const Election::Entries& entries);
 
   // Call it once the scenes and jobs have been loaded, and before any of them has changed.
   void start();
@@ -41,7 +42,7 @@ class BackupMaker {
     kProposed,   // The term goes on until the needs are known to be met.
     kInherited,  // An earlier leader may have made it.
     kUnmade,
-    kPut,
+    kPut,  // Other nodes have read it, too.
     kEnding,
   };
   struct Attempt {
@@ -64,6 +65,7 @@ class BackupMaker {
   void end_term();
   void put_pin_and_records();
   void put(const std::string& key, Bytes bytes, const Runtime::Task& then);
+  void have_it_read(uint64_t bytes);
   void finish(const Runtime::Task& done);
   void give_up(const std::string& why);
   void end_attempt();
@@ -72,6 +74,7 @@ class BackupMaker {
   const BlobDirectory& directory_;
   SceneLibrary& library_;
   JobBoard& board_;
+  BackupCheck& check_;
   DiscardedBackups discarded_;
   std::unique_ptr<Attempt> attempt_;
   std::string given_up_;  // The latest one's name, until its client has been told.

@@ -44,6 +44,8 @@ void Rounds::ask_for_the_roll() {
       if (peer.is_silent) roll.add_silent(worker);
     }
   }
+  if (port_ == Port::kNode && leader_ != endpoint_.transport().address())
+    roll.set_standby(endpoint_.transport().address());
   next_roll_ = runtime_.now() + kCostlyPeriod;
   if (!unanswered_since_) unanswered_since_ = runtime_.now();
   endpoint_.call(leader_, std::move(request), kCallTimeout,

@@ -1,7 +1,5 @@
 #include "coordinator/stored/put_check.h"
 
-#include "coordinator/common/refusals.h"
-
 namespace ferry {
 namespace {
 
@@ -22,21 +20,6 @@ void PutCheck::check(WorkerNumber worker, const std::string& key, Verdict verdic
   } else if (!is_listing) {
     context_.runtime.after({}, lifetime_.guard([this, prefix] { list(prefix); }));
   }
-}
-
-// A miss still counts while its worker is being tried again.
-void PutCheck::require_the_workers_store() const {
-  const auto is_missed = [&](WorkerNumber worker) {
-    const Instant until = membership_[worker].puts_astray_until;
-    return until != Instant{} && context_.runtime.now() < until + kRepairDelay && !believes(worker);
-  };
-  if (std::ranges::count_if(membership_.up(), is_missed) <=
-      std::ranges::count_if(membership_.up(), std::bind_front(&PutCheck::believes, this)))
-    return;
-  throw RefusedForNow(
-      "{} does not find what the workers put, so it may have a former copy of the store; give "
-      "every node the same mount or AWS_ENDPOINT_URL",
-      context_.options.name);
 }
 
 void PutCheck::review(const std::function<size_t(JobId)>& tiles_lacking) {

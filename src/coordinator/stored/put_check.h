@@ -22,9 +22,6 @@ class PutCheck {
   bool believes(WorkerNumber worker) const {
     return is_believed({"", worker, membership_[worker].record.session()});
   }
-  // Throws RefusedForNow if more workers' puts have lately been missed than found, since it may
-  // then be the leader that has a former copy.
-  void require_the_workers_store() const;
   // Call it once a tick, before the store may be listed. Packs are looked for once they have all
   // the tiles that their image lacks, or after a while.
   void review(const std::function<size_t(JobId)>& tiles_lacking);

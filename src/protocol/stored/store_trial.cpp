@@ -1,6 +1,7 @@
 #include "protocol/stored/store_trial.h"
 
 #include "base/utf8.h"
+#include "protocol/stored/backup_reading.h"
 #include "protocol/stored/mounted_store.h"
 
 namespace ferry {
@@ -64,6 +65,7 @@ OpenStore StoreTrial::watched_opener() {
 void StoreTrial::open(const std::string& location, uint64_t farm) {
   if (location.empty() || !open_) return;
   keys_ = StoreKeys(farm);
+  link_.set_farm(farm);
   if (location == link_.location()) return;
   if (!link_.is_open()) lifetime_.every(runtime_, kReviewPeriod, [this] { review(); });
   link_.open(location);
@@ -165,6 +167,10 @@ void StoreTrial::read_probe(std::function<void(std::string_view)> done) {
   };
   link_.get(keys_.probe(), std::nullopt, end);
   runtime_.after(kReviewPeriod, [end] { end({}); });
+}
+
+void StoreTrial::serve(const pb::ReadBackup& request, Endpoint::Respond respond) {
+  read_backup(runtime_, link_, request, std::move(respond));
 }
 
 bool StoreTrial::has_just_passed() {

@@ -29,6 +29,8 @@ class StoreTrial {
   // Calls back once, within a second, with the leader's probe as this node finds it, or with an
   // empty string.
   void read_probe(std::function<void(std::string_view)> done);
+  // Answers whether this node finds the backup whole.
+  void serve(const pb::ReadBackup& request, Endpoint::Respond respond);
 
  private:
   class Watched;

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "protocol/stored/store_link.h"
+
+namespace ferry {
+
+// Reads a backup from the store, a part at a time, and checks the hash that ends it. It answers
+// once, with an error unless the backup is whole. The link must outlive the answer.
+void read_backup(Runtime& runtime, StoreLink& store, const pb::ReadBackup& request,
+                 Endpoint::Respond respond);
+
+}  // namespace ferry
