@@ -33,9 +33,9 @@ Artist::Artist(Timeline& timeline, Farm& farm, Order& order, bool fickle, Client
       client_(timeline, farm, order.key, witness),
       onlooker_(timeline, farm, order.key, std::move(witness)),
       fickle_(fickle),
-      cancels_(timeline.random().chance(0.12f)),
-      priority_(static_cast<int32_t>(timeline.random().below(3)) - 1),
-      patience_(timeline.spread(3s, 40s)) {}
+      cancels_(random_.chance(0.12f)),
+      priority_(static_cast<int32_t>(random_.below(3)) - 1),
+      patience_(random_.spread(3s, 40s)) {}
 
 std::string Artist::describe() const {
   return fmt::format("{} is {}, and last heard: {}", order_.key,
@@ -43,6 +43,8 @@ std::string Artist::describe() const {
 }
 
 void Artist::begin() {
+  const Shot& shot = order_.shot;
+  timeline_.log("artist", "{} orders {} pixels of {} samples and {} bounces{}", order_.key, shot.window().area(), shot.samples, shot.bounces, shot.materials.empty() ? "" : ", with subsurface walks");
   step();
   look_on();
 }
@@ -51,15 +53,15 @@ void Artist::begin() {
 // leader is asked after its successor has spoken.
 void Artist::look_on() {
   if (is_satisfied()) return;
-  timeline_.after(timeline_.spread(100ms, 1s), [this] { look_on(); });
+  timeline_.after(looks_.spread(100ms, 1s), [this] { look_on(); });
   if (order_.job == 0) return;
   pb::ApiRequest request;
-  if (timeline_.random().chance(0.5f)) {
+  if (looks_.chance(0.5f)) {
     request.mutable_job()->set_job(order_.job);
-  } else if (timeline_.random().chance(0.4f)) {
+  } else if (looks_.chance(0.4f)) {
     request.mutable_watch()->set_job(order_.job);
     request.mutable_watch()->set_etag(etag_);
-  } else if (timeline_.random().chance(0.5f)) {
+  } else if (looks_.chance(0.5f)) {
     *request.mutable_pixels() = tiles_from(0);
   } else {
     *request.mutable_tiles() = tiles_from(0);
@@ -68,40 +70,37 @@ void Artist::look_on() {
   onlooker_.ask(&order_, request, [this](const Exchange& exchange) {
     if (exchange.response.has_job()) etag_ = exchange.response.job().etag();
   });
-  if (timeline_.random().chance(0.2f))
-    onlooker_.ask(&order_, web_page_request(), [](const Exchange&) {});
+  if (looks_.chance(0.2f)) onlooker_.ask(&order_, web_page_request(), [](const Exchange&) {});
 }
 
-pb::ApiRequest Artist::web_page_request() const {
-  Random& random = timeline_.random();
+pb::ApiRequest Artist::web_page_request() {
   pb::ApiRequest request;
-  if (random.chance(0.2f)) {
+  if (looks_.chance(0.2f)) {
     request.mutable_regions()->set_scene(order_.scene.name);
-  } else if (random.chance(0.2f)) {
+  } else if (looks_.chance(0.2f)) {
     request.mutable_band()->set_job(order_.job);
   } else {
     pb::ProofsRequest& proofs = *request.mutable_proofs();
     proofs.set_job(order_.job);
     *proofs.mutable_tiles() = tiles_from(0).tiles();
     const std::vector<std::string> layers = layers_of(order_.shot);
-    proofs.set_layer(timeline_.one_of(layers));
-    proofs.set_step(1 << random.below(4));
+    proofs.set_layer(looks_.one_of(layers));
+    proofs.set_step(1 << looks_.below(4));
   }
   return request;
 }
 
 void Artist::step() {
   if (is_satisfied()) return;
-  Random& random = timeline_.random();
   const pb::ApiRequest request = next_request();
-  if (fickle_ && random.chance(request.has_submit() ? 0.4f : 0.02f)) {
+  if (fickle_ && random_.chance(request.has_submit() ? 0.4f : 0.02f)) {
     // It never reads the answer.
     client_.ask(&order_, request, [](const Exchange&) {});
     client_.switch_coordinator();
-    phase_ = random.chance(0.5f) ? Phase::kPush : std::min(phase_, Phase::kSubmit);
+    phase_ = random_.chance(0.5f) ? Phase::kPush : std::min(phase_, Phase::kSubmit);
     wanted_.clear();
     bake_.restart();
-    return timeline_.after(timeline_.spread(100us, 2s), [this] { step(); });
+    return timeline_.after(random_.spread(100us, 2s), [this] { step(); });
   }
   client_.ask(&order_, request, [this](const Exchange& exchange) { hear(exchange); });
 }
@@ -123,7 +122,7 @@ pb::ApiRequest Artist::next_request() {
     (phase_ == Phase::kWatch ? request.mutable_job() : request.mutable_cancel())
         ->set_job(order_.job);
   } else {
-    const uint32_t first = phase_ == Phase::kFetch ? fetched_ : timeline_.random().below(tiles);
+    const uint32_t first = phase_ == Phase::kFetch ? fetched_ : random_.below(tiles);
     *request.mutable_tiles() = tiles_from(first);
   }
   return request;
@@ -170,7 +169,7 @@ void Artist::hear(const Exchange& exchange) {
     timeline_.log("artist", "{}", describe());
   }
   if (exchange.request.has_find_baked() || exchange.request.has_bake()) {
-    const Duration pause = bake_.hear(exchange.response) ? 100us : timeline_.spread(10ms, 300ms);
+    const Duration pause = bake_.hear(exchange.response) ? 100us : random_.spread(10ms, 300ms);
     return timeline_.after(pause, [this] { step(); });
   }
   if (exchange.is_ok()) {
@@ -188,7 +187,7 @@ void Artist::hear(const Exchange& exchange) {
   order_.is_delivered = is_satisfied();
   const bool hurries = exchange.is_ok() && (was_upload || phase_ != Phase::kWatch) &&
                        !(phase_ == Phase::kPush && wanted_.empty());
-  timeline_.after(hurries ? 100us : timeline_.spread(30ms, 600ms), [this] { step(); });
+  timeline_.after(hurries ? 100us : random_.spread(30ms, 600ms), [this] { step(); });
 }
 
 void Artist::advance_upload() {
@@ -219,10 +218,9 @@ void Artist::advance(const pb::ApiResponse& response) {
 }
 
 void Artist::consider(const pb::JobInfo& job) {
-  Random& random = timeline_.random();
   order_.job = job.job();
-  phase_ = random.chance(0.4f) ? Phase::kPreview : Phase::kWatch;
-  if (cancels_ && random.chance(0.2f)) phase_ = Phase::kCancel;
+  phase_ = random_.chance(0.4f) ? Phase::kPreview : Phase::kWatch;
+  if (cancels_ && random_.chance(0.2f)) phase_ = Phase::kCancel;
   order_.is_unwanted |= phase_ == Phase::kCancel;
   if (job.state() == pb::JobInfo::DONE) phase_ = Phase::kFetch;
   if (job.state() == pb::JobInfo::CANCELLED) phase_ = Phase::kSatisfied;

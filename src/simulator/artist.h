@@ -27,7 +27,7 @@ class Artist {
   void step();
   void look_on();
   pb::ApiRequest next_request();
-  pb::ApiRequest web_page_request() const;
+  pb::ApiRequest web_page_request();
   pb::TilesRequest tiles_from(uint32_t first) const;
   pb::UploadRequest upload(const pb::WantedBlob& wanted) const;
   pb::SubmitRequest submission() const;
@@ -40,6 +40,8 @@ class Artist {
   Timeline& timeline_;
   const Farm& farm_;
   Order& order_;
+  RandomStream random_ = timeline_.story_stream("artist " + order_.key);
+  RandomStream looks_ = timeline_.story_stream("onlooker " + order_.key);
   Client client_;
   Client onlooker_;
   bool fickle_;
@@ -48,7 +50,7 @@ class Artist {
   const Duration patience_;  // With a job that is paused.
 
   Phase phase_ = Phase::kPush;
-  RemoteBake bake_{timeline_, order_.scene.tasks};
+  RemoteBake bake_{timeline_.timing_stream("bake " + order_.key), order_.scene.tasks};
   std::vector<pb::WantedBlob> wanted_;
   uint64_t uploaded_ = 0;  // Of the last of those.
   uint32_t etag_ = 0;      // The last that the onlooker saw.

@@ -28,16 +28,16 @@ struct Client::Call {
 
 void Client::switch_coordinator() {
   const std::vector<Machine*> coordinators = farm_.remaining(Machine::Role::kCoordinator);
-  coordinator_ = timeline_.one_of(coordinators);
+  coordinator_ = random_.one_of(coordinators);
 }
 
 void Client::ask(Order* order, pb::ApiRequest request, Listener listener) {
   if (coordinator_ == nullptr) switch_coordinator();
   const auto call = std::make_shared<Call>(
       Call{{order, timeline_.now(), std::move(request)}, std::move(listener)});
-  timeline_.after(timeline_.between(kPatience / 2, kPatience),
+  timeline_.after(random_.between(kPatience / 2, kPatience),
                   [this, call] { finish(*call, no_answer()); });
-  timeline_.after(timeline_.spread(100us, 4ms), [this, &machine = *coordinator_, call] {
+  timeline_.after(random_.spread(100us, 4ms), [this, &machine = *coordinator_, call] {
     if (machine.running) {
       machine.running->process.run([this, &machine, call] { hand_over(machine, call); });
     } else if (farm_.network.is_open(name_, machine.name)) {
@@ -56,7 +56,7 @@ void Client::hand_over(Machine& machine, const std::shared_ptr<Call>& call) {
     if (call->answered)
       throw Violation("a coordinator answered twice to {}", summary(call->exchange.request));
     call->answered = true;
-    timeline_.after(timeline_.spread(100us, 4ms),
+    timeline_.after(random_.spread(100us, 4ms),
                     [this, call, answer = std::move(answer)] { finish(*call, answer); });
   };
   const pb::ApiRequest& request = call->exchange.request;

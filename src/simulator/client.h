@@ -29,6 +29,7 @@ class Client {
   Timeline& timeline_;
   Farm& farm_;
   const std::string name_;
+  RandomStream random_ = timeline_.timing_stream("client " + name_);
   Listener witness_;
   Machine* coordinator_ = nullptr;
 };

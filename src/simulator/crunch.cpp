@@ -126,7 +126,7 @@ void Crunch::set_pace(Duration compute_time) {
 }
 
 void Crunch::shrink(Machine& worker, uint64_t beside) {
-  const uint64_t room = kLeastRoom << timeline_.random().below(4);
+  const uint64_t room = kLeastRoom << random_.below(4);
   worker.disk.set_capacity(kDiskReserveOfJobs + room + beside);
   timeline_.log(worker.name, "has a disk with room for {}", format_size(room + beside));
 }
@@ -135,7 +135,7 @@ void Crunch::shrink(Machine& worker, uint64_t beside) {
 void Crunch::shrink_disks() {
   const std::vector<Machine*> all = workers();
   for (Machine* worker : all) shrink(*worker);
-  if (timeline_.random().chance(0.5f)) {
+  if (random_.chance(0.5f)) {
     all[1]->disk.share_volume_of(all[0]->disk);
     shrink(*all[0], kLeastRoom);
   }
@@ -143,32 +143,30 @@ void Crunch::shrink_disks() {
 }
 
 void Crunch::queue_frames() {
-  Random& random = timeline_.random();
   std::map<std::string, uint32_t> last_tries;
   for (int i = 0; i < kFramesARound; ++i) {
-    const std::string artist = fmt::format("lighter{}", random.below(8));
+    const std::string artist = fmt::format("lighter{}", random_.below(8));
     pb::ApiRequest request =
-        frame(fmt::format("crunch/{}", submits_++), artist, kMostRows - random.below(2));
-    if (random.chance(0.3f)) request.mutable_submit()->set_supersedes(last_tries[artist]);
+        frame(fmt::format("crunch/{}", submits_++), artist, kMostRows - random_.below(2));
+    if (random_.chance(0.3f)) request.mutable_submit()->set_supersedes(last_tries[artist]);
     const uint32_t job = ask(request).job().job();
     if (job == 0) continue;
     last_tries[artist] = job;
-    if (!random.chance(0.4f)) continue;
+    if (!random_.chance(0.4f)) continue;
     set_paused(job, true);
     paused_.push_back(job);
   }
 }
 
 void Crunch::strike() {
-  Random& random = timeline_.random();
   const std::vector<Machine*> all = workers();
-  if (all.size() <= scenario_.copies || random.chance(0.3f)) return scale_to_zero();
-  Machine& victim = *all[1 + random.below(static_cast<uint32_t>(all.size() - 2))];
-  if (random.chance(0.4f)) return give_notice(victim);
-  if (random.chance(0.5f)) return farm_.lose(victim);
+  if (all.size() <= scenario_.copies || random_.chance(0.3f)) return scale_to_zero();
+  Machine& victim = *all[1 + random_.below(static_cast<uint32_t>(all.size() - 2))];
+  if (random_.chance(0.4f)) return give_notice(victim);
+  if (random_.chance(0.5f)) return farm_.lose(victim);
   farm_.crash(victim, Farm::Crash::kKill);
   victim.disk.replace_with({});
-  pass(timeline_.between(1s, 10s));
+  pass(random_.between(1s, 10s));
   shrink(victim);
   farm_.start(victim);
 }
@@ -201,19 +199,18 @@ void Crunch::give_notice(Machine& worker) {
 
 // The first worker has room for everything, so every job would end if it were alone.
 void Crunch::squeeze() {
-  Random& random = timeline_.random();
   const std::vector<Machine*> old = workers();
   old[0]->disk.set_capacity(kGigabyte);
   pass(Hoarder::kKeepImages);
   set_pace(300ms);
   queue_frames();
   Machine& runt = farm_.add(Machine::Role::kWorker);
-  runt.disk.set_capacity(kDiskReserveOfJobs + (kMegabyte / 2 << random.below(5)));
+  runt.disk.set_capacity(kDiskReserveOfJobs + (kMegabyte / 2 << random_.below(5)));
   timeline_.log(runt.name, "has a disk of {}", format_size(runt.disk.free_bytes()));
   for (Machine* worker : std::span(old).subspan(1)) {
-    if (random.chance(0.4f)) farm_.start(runt);
-    if (random.chance(0.5f)) drain(*worker);
-    if (random.chance(0.2f)) {
+    if (random_.chance(0.4f)) farm_.start(runt);
+    if (random_.chance(0.5f)) drain(*worker);
+    if (random_.chance(0.2f)) {
       Machine& leader = farm_.leader();
       farm_.crash(leader, Farm::Crash::kKill);
       farm_.start(leader);
@@ -221,7 +218,7 @@ void Crunch::squeeze() {
     }
     if (scenario_.has_store && !worker->gone) farm_.lose(*worker);
     if (!worker->gone) give_notice(*worker);
-    pass(timeline_.between(1s, 5s));
+    pass(random_.between(1s, 5s));
   }
   farm_.start(runt);
   set_pace(scenario_.compute_time);

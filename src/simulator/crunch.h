@@ -57,6 +57,7 @@ class Crunch {
   void finish();
 
   Timeline& timeline_;
+  RandomStream random_ = timeline_.story_stream("crunch");
   const Scenario& scenario_;
   Farm& farm_;
   const pb::FarmInfo& status_;

@@ -38,13 +38,13 @@ void SimulatedDisk::read_at(const std::string& name, uint64_t offset,
 void SimulatedDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {
   if (!takes_change()) throw Failure("{}: input/output error", name);
   const bool is_full = full_ || bytes.size() > free_bytes();
-  if (is_full) bytes = bytes.first(timeline_.random().below(bytes.size()));
+  if (is_full) bytes = bytes.first(random_.below(bytes.size()));
   const auto old = files_.find(name);
   const auto content =
       std::make_shared<Bytes>(old == files_.end() ? Bytes{} : *old->second.content);
   content->resize(max<size_t>(content->size(), offset + bytes.size()));
   std::ranges::copy(bytes, content->data() + offset);
-  if (garbling_ && !bytes.empty()) (*content)[offset + timeline_.random().below(bytes.size())] ^= 1;
+  if (garbling_ && !bytes.empty()) (*content)[offset + random_.below(bytes.size())] ^= 1;
   place(name, {content});
   if (is_full) throw Failure("{}: no space left on the device", name);
 }
@@ -94,13 +94,12 @@ uint64_t SimulatedDisk::free_bytes() const {
 
 void SimulatedDisk::lose_power() {
   for (const auto& [name, file] : std::exchange(lately_removed_, {})) {
-    if (!files_.contains(name) && timeline_.random().chance(0.5f)) place(name, file);
+    if (!files_.contains(name) && random_.chance(0.5f)) place(name, file);
   }
-  std::erase_if(files_, [&](const auto& entry) {
-    return !entry.second.synced && timeline_.random().chance(0.4f);
-  });
+  std::erase_if(files_,
+                [&](const auto& entry) { return !entry.second.synced && random_.chance(0.4f); });
   for (auto& [name, file] : files_) {
-    if (!file.synced && timeline_.random().chance(0.7f)) damage(name, file);
+    if (!file.synced && random_.chance(0.7f)) damage(name, file);
   }
 }
 
@@ -115,7 +114,7 @@ void SimulatedDisk::replace_with(const Files& files) {
 
 void SimulatedDisk::corrupt(float chance) {
   for (auto& [name, file] : files_) {
-    if (timeline_.random().chance(chance)) damage(name, file);
+    if (random_.chance(chance)) damage(name, file);
   }
 }
 
@@ -144,11 +143,11 @@ void SimulatedDisk::erase(const std::string& name) {
 void SimulatedDisk::damage(const std::string& name, File& file) {
   if (file.content->empty()) return;
   file.content = std::make_shared<Bytes>(*file.content);
-  const uint32_t place = timeline_.random().below(file.content->size());
-  if (timeline_.random().chance(0.3f)) {
+  const uint32_t place = random_.below(file.content->size());
+  if (random_.chance(0.3f)) {
     file.content->resize(place);
   } else {
-    (*file.content)[place] ^= 1 << timeline_.random().below(8);
+    (*file.content)[place] ^= 1 << random_.below(8);
   }
   if (!file.synced) return;
   ledger_.remove(number_, file.items);

@@ -21,7 +21,7 @@ class SimulatedDisk final : public Disk {
   using Files = std::map<std::string, File>;
 
   SimulatedDisk(Timeline& timeline, Ledger& ledger, uint32_t number)
-      : latency(timeline), timeline_(timeline), ledger_(ledger), number_(number) {}
+      : latency(timeline, number), timeline_(timeline), ledger_(ledger), number_(number) {}
 
   std::vector<Entry> list(const std::string& folder) const override;
   void read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const override;
@@ -75,6 +75,7 @@ class SimulatedDisk final : public Disk {
   Timeline& timeline_;
   Ledger& ledger_;
   const uint32_t number_;
+  RandomStream random_ = timeline_.timing_stream(fmt::format("disk {}", number_));
   Files files_;
   std::deque<std::pair<std::string, File>> lately_removed_;
   std::optional<uint64_t> capacity_;

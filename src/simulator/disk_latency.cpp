@@ -44,7 +44,7 @@ void DiskLatency::charge(Call call) {
   has_hung_a_call_ |= hangs;
   running_->hangs |= hangs;
   if (delay_ > Duration{} && call != Call::kSpace)
-    running_->delays.push_back(timeline_.between(delay_ / 2, delay_));
+    running_->delays.push_back(random_.between(delay_ / 2, delay_));
 }
 
 void DiskLatency::run_on_loop(const Timeline::Task& task) {

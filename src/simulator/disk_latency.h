@@ -25,7 +25,9 @@ class DiskLatency {
     bool hangs = false;
   };
 
-  explicit DiskLatency(Timeline& timeline) : timeline_(timeline) {}
+  DiskLatency(Timeline& timeline, uint32_t disk)
+      : timeline_(timeline),
+        random_(timeline.timing_stream(fmt::format("delays of disk {}", disk))) {}
 
   void hang(Hang kind);
   // Lets the hung calls return.
@@ -60,6 +62,7 @@ class DiskLatency {
   void wake_after(Waiting& task, Duration delay);
 
   Timeline& timeline_;
+  RandomStream random_;
   std::optional<Hang> hang_;
   bool has_hung_a_call_ = false;  // Since `hang`.
   bool has_ever_hung_ = false;

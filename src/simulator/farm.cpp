@@ -32,12 +32,12 @@ Farm::Farm(Timeline& timeline, const Scenario& scenario, Sightings& sightings)
   etcd.latency = 2 * scenario.latency + scenario.disk_time;
   for (uint32_t i = 0; i < scenario.coordinators; ++i) add(Machine::Role::kCoordinator);
   for (uint32_t i = 0; i < scenario.workers; ++i) add(Machine::Role::kWorker);
+  RandomStream starts = timeline.timing_stream("first starts");
   for (Machine& machine : machines_)
-    timeline.after(timeline.between(0s, 1s), [this, &machine] { start(machine); });
+    timeline.after(starts.between(0s, 1s), [this, &machine] { start(machine); });
 }
 
 Machine& Farm::add(Machine::Role role) {
-  Random& random = timeline_.random();
   const auto number = static_cast<uint32_t>(machines_.size());
   const bool works = role == Machine::Role::kWorker;
   const uint32_t index = works ? workers_++ : number;
@@ -47,8 +47,8 @@ Machine& Farm::add(Machine::Role role) {
       {role,
        fmt::format("{}{}", works ? "worker" : "coord", index),
        fmt::format("rack{}", index / per_domain),
-       static_cast<int>(random.below(2 * most_drift + 1)) - most_drift,
-       {1 + random.below(Hardware::kMaxThreads), scenario_.compute_time, scenario_.disk_time},
+       static_cast<int>(hardware_.below(2 * most_drift + 1)) - most_drift,
+       {1 + hardware_.below(Hardware::kMaxThreads), scenario_.compute_time, scenario_.disk_time},
        {timeline_, ledger_, number}});
   machines_.back().memory = scenario_.memory;
   return machines_.back();

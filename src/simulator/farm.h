@@ -19,7 +19,7 @@ struct Machine {
     Running(Timeline& timeline, Network& network, MetadataCluster& etcd, const Machine& machine,
             Process::Logger logger)
         : process(timeline, machine.hardware, machine.drift, std::move(logger),
-                  &machine.disk.latency),
+                  &machine.disk.latency, machine.name),
           transport(timeline, network, process, machine.name),
           metadata(timeline, network, etcd, process, machine.name) {}
 
@@ -122,6 +122,7 @@ class Farm {
   Timeline& timeline_;
   const Scenario& scenario_;
   Sightings& sightings_;
+  Random hardware_{timeline_.seed()};  // Each machine in turn draws its threads and its clock.
   Ledger ledger_;
   Time last_cramped_{};     // The sound workers were not in two domains.
   Time last_in_company_{};  // Two workers were sound.

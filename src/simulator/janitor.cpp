@@ -20,7 +20,7 @@ Janitor::Janitor(Timeline& timeline, Farm& farm, std::deque<Order>& orders,
       client_(timeline, farm, "janitor", [](const Exchange&) {}) {}
 
 void Janitor::every(Duration least, Duration most, const std::function<void()>& chore) {
-  timeline_.after(timeline_.spread(least, most), [this, least, most, chore, shift = shift_] {
+  timeline_.after(random_.spread(least, most), [this, least, most, chore, shift = shift_] {
     if (shift != shift_) return;
     chore();
     every(least, most, chore);
@@ -34,7 +34,7 @@ void Janitor::begin() {
 
 void Janitor::remove_something() {
   if (status_.scenes().empty()) return;
-  const pb::SceneInfo scene = status_.scenes(timeline_.random().below(status_.scenes_size()));
+  const pb::SceneInfo scene = status_.scenes(random_.below(status_.scenes_size()));
   std::vector<uint32_t> jobs;
   for (size_t i = 0, placed = orders_.size(); i < placed; ++i) {
     Order& order = orders_[i];
@@ -43,9 +43,9 @@ void Janitor::remove_something() {
     if (order.is_discarded) continue;
     order.is_discarded = true;
     if (++reorders_ > kMaxReorders) continue;
-    const bool aims = timeline_.random().chance(0.7f);
+    const bool aims = random_.chance(0.7f);
     reorder_(order,
-             aims ? BlobHolds::kGrace + timeline_.between(0s, 400ms) : timeline_.between(0s, 10s));
+             aims ? BlobHolds::kGrace + random_.between(0s, 400ms) : random_.between(0s, 10s));
   }
   remove(scene, jobs);
 }

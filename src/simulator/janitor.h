@@ -31,6 +31,7 @@ class Janitor {
   void send(const pb::ApiRequest& request);
 
   Timeline& timeline_;
+  RandomStream random_ = timeline_.story_stream("janitor");
   Farm& farm_;
   std::deque<Order>& orders_;
   const pb::FarmInfo& status_;

@@ -42,19 +42,18 @@ TransactionOutcome MetadataCluster::apply(const Transaction& transaction, const 
 }
 
 void SimulatedMetadata::transact(Transaction transaction, Done done) {
-  Random& random = timeline_.random();
-  if (!network_.is_open(address_, MetadataCluster::kAddress) || random.chance(cluster_.doubt)) {
-    if (random.chance(0.5f)) {
-      timeline_.after(timeline_.spread(cluster_.latency, kLongestDelay),
+  if (!network_.is_open(address_, MetadataCluster::kAddress) || random_.chance(cluster_.doubt)) {
+    if (random_.chance(0.5f)) {
+      timeline_.after(random_.spread(cluster_.latency, kLongestDelay),
                       [&cluster = cluster_, from = address_, transaction] {
                         cluster.apply(transaction, from);
                       });
     }
-    return process_.post(random.chance(0.7f) ? kPatience : cluster_.latency,
+    return process_.post(random_.chance(0.7f) ? kPatience : cluster_.latency,
                          [done = std::move(done)] { done(std::nullopt); });
   }
   const auto one_way = [this] {
-    return timeline_.spread(cluster_.latency / 4, cluster_.latency * 2);
+    return random_.spread(cluster_.latency / 4, cluster_.latency * 2);
   };
   auto answer = lifetime_.guard([this, back = one_way(), done](TransactionOutcome outcome) {
     process_.post(back, [done, outcome = std::move(outcome)] { done(outcome); });

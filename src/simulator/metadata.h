@@ -48,6 +48,7 @@ class SimulatedMetadata final : public Metadata {
   MetadataCluster& cluster_;
   Process& process_;
   const Address address_;
+  RandomStream random_ = timeline_.timing_stream("etcd for " + address_);
   Lifetime lifetime_;
 };
 

@@ -31,19 +31,25 @@ void Nemesis::begin() {
 
 void Nemesis::strike_again() {
   if (!raging_) return;
-  timeline_.after(timeline_.between({}, 2 * scenario_.fault_gap), [this] {
-    strike();
+  RandomStream random = timeline_.story_stream("strike");
+  const Duration gap = random.between({}, 2 * scenario_.fault_gap);
+  timeline_.after(gap, [this, random] {
+    strike(random);
     strike_again();
   });
 }
 
-void Nemesis::tempt() {
-  if (timeline_.random().chance(0.25f))
-    timeline_.after(timeline_.spread(1ms, 2s), [this] { strike(); });
+void Nemesis::tempt(const std::string& promise) {
+  RandomStream random = timeline_.story_stream("strike after " + promise);
+  if (!random.chance(0.25f)) return;
+  const Duration delay = random.spread(1ms, 2s);
+  timeline_.after(delay, [this, random] { strike(random); });
 }
 
 void Nemesis::aim_at_bakers() {
-  if (!raging_ || !scenario_.has(Fault::kFullDisk) || !timeline_.random().chance(0.1f)) return;
+  if (!raging_ || !scenario_.has(Fault::kFullDisk)) return;
+  random_ = timeline_.story_stream("strike at a baker");
+  if (!random_.chance(0.1f)) return;
   for (Machine* worker : farm_.remaining(kWorker)) {
     const auto is_chunk = [](const auto& file) { return file.first.starts_with("chunks/"); };
     if (std::ranges::none_of(worker->disk.files(), is_chunk)) continue;
@@ -78,11 +84,12 @@ void Nemesis::make_amends() {
   }
 }
 
-void Nemesis::strike() {
+void Nemesis::strike(const RandomStream& random) {
   if (!raging_ || faults_.empty()) return;
-  const Fault fault = timeline_.one_of(faults_);
+  random_ = random;
+  const Fault fault = random_.one_of(faults_);
   const std::vector<Machine*> workers = farm_.remaining(kWorker);
-  Machine& worker = *timeline_.one_of(workers);
+  Machine& worker = *random_.one_of(workers);
   Machine& leader = farm_.leader();
   timeline_.log("nemesis", "{} (the worker is {}, and the leader {})",
                 kFaultNames[static_cast<size_t>(fault)], worker.name, leader.name);
@@ -122,15 +129,15 @@ void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
     case Fault::kHermit:
       return cut({{{worker.name}, hosts_of(kWorker)}, {hosts_of(kWorker), {worker.name}}});
     case Fault::kPacketLoss:
-      farm_.network.loss = timeline_.random().uniform(0.001f, 0.1f);
+      farm_.network.loss = random_.uniform(0.001f, 0.1f);
       return trouble_until_undone([this] { farm_.network.loss = 0; });
     case Fault::kSlowWorker:
       worker.hardware.slowness = kSlowness;
       return trouble_until_undone([&worker] { worker.hardware.slowness = 1; });
-    case Fault::kClockSkew: leader.hardware.wall_clock_error = timeline_.between(-24h, 24h); return;
+    case Fault::kClockSkew: leader.hardware.wall_clock_error = random_.between(-24h, 24h); return;
     case Fault::kEtcdOutage: return cut({{all_but({}), {MetadataCluster::kAddress}}});
     case Fault::kEtcdDoubt:
-      farm_.etcd.doubt = timeline_.random().uniform(0.05f, 0.5f);
+      farm_.etcd.doubt = random_.uniform(0.05f, 0.5f);
       return trouble_until_undone([this] { farm_.etcd.doubt = 0; });
     case Fault::kEtcdRewind: return rewind_etcd();
     case Fault::kRewindAndLoss: return rewind_etcd([this, &worker] { lose_at_most_one(worker); });
@@ -144,8 +151,8 @@ void Nemesis::inflict(Fault fault, Machine& worker, Machine& leader) {
       worker.disk.set_failing(true);
       return trouble_until_undone([&worker] { worker.disk.set_failing(false); });
     case Fault::kHungDisk: return hang_disk(worker);
-    case Fault::kSlowDisk: return slow_down({&worker}, timeline_.spread(100ms, 6s));
-    case Fault::kBusyDisks: return slow_down(farm_.remaining(kWorker), timeline_.between(6s, 14s));
+    case Fault::kSlowDisk: return slow_down({&worker}, random_.spread(100ms, 6s));
+    case Fault::kBusyDisks: return slow_down(farm_.remaining(kWorker), random_.between(6s, 14s));
     case Fault::kGarblingDisk: return garble(worker);
     case Fault::kOutcast: return cast_out(worker);
     case Fault::kFickleClient: return;
@@ -161,9 +168,9 @@ void Nemesis::cast_out(Machine& worker) {
   ++troubles_;
   const Network::Hosts self = {worker.name};
   const std::array others = {all_but(self), hosts_of(kWorker), hosts_of(kCoordinator)};
-  const uint32_t kind = timeline_.random().below(8);
+  const uint32_t kind = random_.below(8);
   if (kind < 5) {
-    std::vector<Network::Cut> cuts = {{self, timeline_.one_of(others)}};
+    std::vector<Network::Cut> cuts = {{self, random_.one_of(others)}};
     if (kind >= 2) cuts.push_back({cuts[0].to, self});
     if (kind >= 3) cuts.erase(cuts.begin());
     take_back_outcast_ = make_cuts(std::move(cuts));
@@ -189,7 +196,7 @@ void Nemesis::cast_out(Machine& worker) {
 // Now and then the disk stays hung after the other faults end, and its worker is the outcast.
 void Nemesis::hang_disk(Machine& worker) {
   if (!worker.running || !worker.disk.latency.is_sound()) return;
-  const uint32_t kind = timeline_.random().below(4);
+  const uint32_t kind = random_.below(4);
   timeline_.log(worker.name, "hangs on {}",
                 std::array{"writes", "reads", "every call", "one read"}[kind]);
   worker.disk.latency.hang(static_cast<DiskLatency::Hang>(kind));
@@ -198,7 +205,7 @@ void Nemesis::hang_disk(Machine& worker) {
     worker.disk.latency.thaw();
   };
   const bool may_stay = farm_.outcast == nullptr && farm_.remaining(kWorker).size() >= 2;
-  if (!may_stay || !timeline_.random().chance(0.2f)) return trouble_until_undone(thaw);
+  if (!may_stay || !random_.chance(0.2f)) return trouble_until_undone(thaw);
   farm_.outcast = &worker;
   ++troubles_;
   take_back_outcast_ = thaw;
@@ -211,7 +218,7 @@ void Nemesis::garble(Machine& worker) {
   const auto mend = [&worker] { worker.disk.set_garbling(false); };
   const bool may_stay = scenario_.has(Fault::kOutcast) && farm_.outcast == nullptr &&
                         farm_.remaining(kWorker).size() >= 2;
-  if (!may_stay || !timeline_.random().chance(0.5f)) return trouble_until_undone(mend);
+  if (!may_stay || !random_.chance(0.5f)) return trouble_until_undone(mend);
   farm_.outcast = &worker;
   ++troubles_;
   take_back_outcast_ = mend;
@@ -228,8 +235,7 @@ void Nemesis::slow_down(const std::vector<Machine*>& workers, Duration delay) {
 
 void Nemesis::crash(Machine& machine, Task meanwhile) {
   if (!machine.running) return;
-  farm_.crash(machine,
-              timeline_.random().chance(0.5f) ? Farm::Crash::kKill : Farm::Crash::kPowerLoss);
+  farm_.crash(machine, random_.chance(0.5f) ? Farm::Crash::kKill : Farm::Crash::kPowerLoss);
   last_upset_ = timeline_.now();
   if (meanwhile) meanwhile();
   undo_after(a_while(), [this, &machine] { farm_.start(machine); });
@@ -237,7 +243,7 @@ void Nemesis::crash(Machine& machine, Task meanwhile) {
 
 void Nemesis::crash_in_write(Machine& machine) {
   if (!machine.running) return;
-  machine.disk.set_fuse(timeline_.random().below(6), [this, &machine] {
+  machine.disk.set_fuse(random_.below(6), [this, &machine] {
     sightings_.note(Sighting::kCrashInWrite);
     crash(machine);
     if (!raging_) farm_.start(machine);
@@ -251,8 +257,8 @@ void Nemesis::lose_worker(Machine& machine) {
     const std::vector<Machine*> left = farm_.remaining(kWorker);
     return std::ranges::any_of(left, [&](Machine* m) { return m->domain != left[0]->domain; });
   };
-  for (bool buys = timeline_.random().chance(0.3f) || scenario_.is_tight;
-       buys || !has_two_domains(); buys = false) {
+  for (bool buys = random_.chance(0.3f) || scenario_.is_tight; buys || !has_two_domains();
+       buys = false) {
     Machine& bought = farm_.add(kWorker);
     undo_after(a_while(), [this, &bought] { farm_.start(bought); });
   }
@@ -269,9 +275,9 @@ void Nemesis::replace(Machine& machine) {
 
 // A quarter or a half of the workers go together, as spot machines do.
 void Nemesis::replace_many(bool with_notice) {
-  const float share = timeline_.random().chance(0.5f) ? 0.25f : 0.5f;
+  const float share = random_.chance(0.5f) ? 0.25f : 0.5f;
   for (Machine* machine : farm_.remaining(kWorker)) {
-    if (!timeline_.random().chance(share) || farm_.machines().size() >= kMostMachines) continue;
+    if (!random_.chance(share) || farm_.machines().size() >= kMostMachines) continue;
     const Task end = [this, machine] { replace(*machine); };
     if (!with_notice || !machine->running) {
       end();
@@ -298,7 +304,7 @@ void Nemesis::lose_all() {
   if (farm_.machines().size() + workers.size() > kMostMachines) return;
   const Duration length = a_while();
   for (Machine* machine : workers) {
-    undo_after(length + timeline_.spread(1ms, 8s),
+    undo_after(length + random_.spread(1ms, 8s),
                [this, &bought = farm_.add(kWorker)] { farm_.start(bought); });
     lose_worker(*machine);
   }
@@ -306,34 +312,33 @@ void Nemesis::lose_all() {
 
 void Nemesis::trouble_the_store(Fault fault) {
   Bucket& bucket = farm_.bucket;
-  Random& random = timeline_.random();
   const auto set_for_a_while = [this]<typename Value>(Value& setting, Value value) {
     setting = value;
     trouble_until_undone([&setting] { setting = {}; });
   };
   switch (fault) {
     case Fault::kStoreDown:
-      return set_for_a_while(random.chance(0.5f) ? bucket.is_down : bucket.hangs, true);
-    case Fault::kStoreSlow: return set_for_a_while(bucket.delay, timeline_.spread(50ms, 8s));
+      return set_for_a_while(random_.chance(0.5f) ? bucket.is_down : bucket.hangs, true);
+    case Fault::kStoreSlow: return set_for_a_while(bucket.delay, random_.spread(50ms, 8s));
     case Fault::kStoreFull: return set_for_a_while(bucket.is_full, true);
-    case Fault::kStoreDoubt: return set_for_a_while(bucket.doubt, random.uniform(0.02f, 0.5f));
+    case Fault::kStoreDoubt: return set_for_a_while(bucket.doubt, random_.uniform(0.02f, 0.5f));
     case Fault::kStoreGarbling:
-      return set_for_a_while(bucket.garbling, random.uniform(0.02f, 1.0f));
+      return set_for_a_while(bucket.garbling, random_.uniform(0.02f, 1.0f));
     case Fault::kStoreCut: return set_for_a_while(bucket.cut_off, some_hosts());
     default: break;
   }
-  const float chance = random.uniform(0.01f, 0.2f);
+  const float chance = random_.uniform(0.01f, 0.2f);
   for (const auto& entry : std::map(bucket.objects())) {
-    if (random.chance(chance)) bucket.spoil(entry.first);
+    if (random_.chance(chance)) bucket.spoil(entry.first);
   }
 }
 
 // Takes down, at the same moment, every worker that holds one region.
 void Nemesis::lose_region() {
   const std::span<const ToyScene> scenes = toy_scenes();
-  const auto regions = timeline_.one_of(scenes).index->regions();
-  const std::string file = "blobs/" + timeline_.one_of(regions).blob.hex();
-  const bool for_good = timeline_.random().chance(0.5f);
+  const auto regions = random_.one_of(scenes).index->regions();
+  const std::string file = "blobs/" + random_.one_of(regions).blob.hex();
+  const bool for_good = random_.chance(0.5f);
   for (Machine* machine : farm_.remaining(kWorker)) {
     if (!machine->disk.files().contains(file)) continue;
     if (for_good) {
@@ -349,7 +354,7 @@ void Nemesis::black_out() {
   for (Machine& machine : farm_.machines()) {
     if (!machine.running) continue;
     farm_.crash(machine, Farm::Crash::kPowerLoss);
-    undo_after(length + timeline_.spread(1ms, 8s), [this, &machine] { farm_.start(machine); });
+    undo_after(length + random_.spread(1ms, 8s), [this, &machine] { farm_.start(machine); });
   }
 }
 
@@ -382,13 +387,13 @@ Nemesis::Task Nemesis::make_cuts(std::vector<Network::Cut> cuts) {
 }
 
 void Nemesis::put_back_old_disk(Machine& machine) {
-  undo_after(timeline_.spread(500ms, 30s), [this, &machine, snapshot = machine.disk.files()] {
+  undo_after(random_.spread(500ms, 30s), [this, &machine, snapshot = machine.disk.files()] {
     if (raging_) crash(machine, [&] { machine.disk.replace_with(snapshot); });
   });
 }
 
 void Nemesis::rewind_etcd(Task meanwhile) {
-  undo_after(timeline_.spread(500ms, 30s),
+  undo_after(random_.spread(500ms, 30s),
              [this, meanwhile = std::move(meanwhile), snapshot = farm_.etcd.entries()] {
                if (!raging_) return;
                timeline_.log("nemesis", "puts etcd back in time");
@@ -399,15 +404,14 @@ void Nemesis::rewind_etcd(Task meanwhile) {
 
 // The promises do not outlast a rewind together with the loss of two workers, or of the only one.
 void Nemesis::lose_at_most_one(Machine& worker) {
-  if (has_lost_one_ || worker.gone || scenario_.workers < 2 || !timeline_.random().chance(0.5f))
-    return;
+  if (has_lost_one_ || worker.gone || scenario_.workers < 2 || !random_.chance(0.5f)) return;
   has_lost_one_ = true;
   lose_worker(worker);
 }
 
 void Nemesis::corrupt(Machine& machine) {
-  const auto damage = [&] { machine.disk.corrupt(timeline_.random().chance(0.3f) ? 1 : 0.15f); };
-  if (timeline_.random().chance(0.5f)) return crash(machine, damage);
+  const auto damage = [&] { machine.disk.corrupt(random_.chance(0.3f) ? 1 : 0.15f); };
+  if (random_.chance(0.5f)) return crash(machine, damage);
   damage();
   corrupted_.push_back(&machine);
 }
@@ -420,12 +424,11 @@ Network::Hosts Nemesis::hosts_of(Machine::Role role) {
 
 // Picks hosts at random, with a bias towards the leader alone or any single machine.
 Network::Hosts Nemesis::some_hosts() {
-  Random& random = timeline_.random();
-  if (random.chance(0.25f)) return {farm_.leader().name};
-  if (random.chance(0.3f)) return {timeline_.one_of(farm_.machines()).name};
+  if (random_.chance(0.25f)) return {farm_.leader().name};
+  if (random_.chance(0.3f)) return {random_.one_of(farm_.machines()).name};
   Network::Hosts hosts;
   for (const Address& host : all_but({})) {
-    if (random.chance(0.5f)) hosts.insert(host);
+    if (random_.chance(0.5f)) hosts.insert(host);
   }
   return hosts;
 }
@@ -438,7 +441,7 @@ Network::Hosts Nemesis::all_but(const Network::Hosts& hosts) {
 }
 
 Duration Nemesis::a_while() {
-  return timeline_.spread(100ms, std::max<Duration>(50s, scenario_.storm));
+  return random_.spread(100ms, std::max<Duration>(50s, scenario_.storm));
 }
 
 void Nemesis::undo_after(Duration delay, Task undo) {

@@ -5,15 +5,17 @@
 namespace ferry::simulator {
 
 // The fault injector. It applies the scenario's faults to the farm, and undoes them after a while.
-// Faults overlap freely, so second failures come during recovery.
+// Faults overlap freely, so second failures come during recovery. Each strike has a random stream
+// of its own, so what one strike finds does not change the next.
 class Nemesis {
  public:
   Nemesis(Timeline& timeline, const Scenario& scenario, Farm& farm, Sightings& sightings)
       : timeline_(timeline), scenario_(scenario), farm_(farm), sightings_(sightings) {}
 
   void begin();
-  // A promise has just been made, which is the worst time for a fault.
-  void tempt();
+  // A promise has just been made, which is the worst time for a fault. `promise` names the
+  // random stream, so the same promise meets the same fault whenever it is made.
+  void tempt(const std::string& promise);
   // Now and then, fills the disk of a worker that has been sent part of a source to bake.
   void aim_at_bakers();
   // Does no more, and undoes all that can be undone but the outcast's trouble.
@@ -31,7 +33,7 @@ class Nemesis {
   using Task = Timeline::Task;
 
   void strike_again();
-  void strike();
+  void strike(const RandomStream& random);
   void inflict(Fault fault, Machine& worker, Machine& leader);
   void cast_out(Machine& worker);
   void hang_disk(Machine& worker);
@@ -66,6 +68,7 @@ class Nemesis {
   void trouble_until_undone(Task undo);
 
   Timeline& timeline_;
+  RandomStream random_{0};  // That of the latest strike.
   const Scenario& scenario_;
   Farm& farm_;
   Sightings& sightings_;

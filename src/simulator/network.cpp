@@ -34,6 +34,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
         sender_(&sender),
         from_(sender.address_),
         to_(std::move(to)),
+        random_(timeline_.timing_stream(fmt::format("link from {} to {}", from_, to_))),
         wire_free_(opens + 2 * network_.latency) {}
 
   size_t backlog() const { return bytes_ - min<size_t>(bytes_, network_.socket_bytes); }
@@ -53,7 +54,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
       wire_free_ = std::clamp(line.free_at, wire_free_ + alone, wire_free_ + 4 * alone);
     }
     set_bytes(bytes_ + message.size());
-    messages_.push_back({wire_free_ + timeline_.between(network_.latency / 2, 2 * network_.latency),
+    messages_.push_back({wire_free_ + random_.between(network_.latency / 2, 2 * network_.latency),
                          std::move(message), size, timeline_.now()});
     if (messages_.size() == 1) carry_at(messages_.front().due);
   }
@@ -63,10 +64,10 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
     if (wire_) messages_.clear();
     wire_.reset();
     size_t kept = 0;
-    for (size_t bytes = 0; kept < messages_.size() && timeline_.random().chance(0.7f); ++kept) {
+    for (size_t bytes = 0; kept < messages_.size() && random_.chance(0.7f); ++kept) {
       bytes += messages_[kept].bytes.size();
       if (bytes > network_.socket_bytes) break;
-      messages_[kept].due += timeline_.spread(100us, 2 * kRetransmission);
+      messages_[kept].due += random_.spread(100us, 2 * kRetransmission);
     }
     messages_.resize(kept);
     set_bytes(0);
@@ -145,10 +146,10 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
 
     if (!receiver.process_.is_paused()) unread_ = 0;
     if (unread_ > network_.socket_bytes) return stall();
-    if (network_.loss > 0 && timeline_.random().chance(network_.loss)) {
-      if (timeline_.random().chance(kLossesThatBreak)) fail();
-      if (!timeline_.random().chance(kLossesThatGarble) || messages_.empty()) return stall();
-      timeline_.one_of(messages_.front().bytes) ^= 0x10;
+    if (network_.loss > 0 && random_.chance(network_.loss)) {
+      if (random_.chance(kLossesThatBreak)) fail();
+      if (!random_.chance(kLossesThatGarble) || messages_.empty()) return stall();
+      random_.one_of(messages_.front().bytes) ^= 0x10;
     }
     deliver(receiver);
   }
@@ -180,6 +181,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   SimulatedTransport* sender_;
   const Address from_;
   const Address to_;
+  RandomStream random_;
   std::optional<uint64_t> receiver_life_;
   std::deque<Message> messages_;
   size_t bytes_ = 0;
@@ -195,7 +197,8 @@ SimulatedTransport::SimulatedTransport(Timeline& timeline, Network& network, Pro
       network_(network),
       process_(process),
       address_(std::move(address)),
-      life_(timeline.random().bits()) {}
+      random_(timeline.timing_stream("transport of " + address_)),
+      life_(random_.bits()) {}
 
 SimulatedTransport::~SimulatedTransport() {
   network_.listeners.erase(address_);
@@ -230,8 +233,8 @@ void SimulatedTransport::disconnect(const Address& to) {
 }
 
 void SimulatedTransport::probe(const Address& to, std::function<void(bool)> done) {
-  const bool is_answered = network_.is_open(address_, to) &&
-                           !(network_.loss > 0 && timeline_.random().chance(network_.loss / 16));
+  const bool is_answered =
+      network_.is_open(address_, to) && !(network_.loss > 0 && random_.chance(network_.loss / 16));
   const bool is_there = is_answered && network_.listeners.contains(to);
   process_.post(is_answered ? 2 * network_.latency : Duration(kProbeTime),
                 [is_there, done = std::move(done)] { done(is_there); });

@@ -91,6 +91,7 @@ class SimulatedTransport final : public Transport {
   Network& network_;
   Process& process_;
   const Address address_;
+  RandomStream random_;
   const uint64_t life_;  // Tells this process from others at the same address.
   Handlers handlers_;
   std::map<Address, std::shared_ptr<Link>> links_;

@@ -27,12 +27,12 @@ Bucket::Answer Bucket::get(const std::string& key, std::optional<ObjectStore::Ra
       range ? ByteView(object->second).subspan(range->offset, range->size) : object->second;
   bytes_got[key] += bytes.size();
   Answer answer{.bytes = {bytes.begin(), bytes.end()}};
-  if (!bytes.empty() && timeline_.random().chance(garbling)) timeline_.one_of(answer.bytes) ^= 1;
+  if (!bytes.empty() && random_.chance(garbling)) random_.one_of(answer.bytes) ^= 1;
   return answer;
 }
 
 Bucket::Answer Bucket::list(const std::string& prefix, const std::string& after) {
-  const size_t most = 1 + timeline_.random().below(40);
+  const size_t most = 1 + random_.below(40);
   Answer page;
   for (auto next = after < prefix ? objects_.lower_bound(prefix) : objects_.upper_bound(after);
        next != objects_.end() && next->first.starts_with(prefix) && !page.has_more; ++next) {
@@ -50,13 +50,13 @@ void Bucket::remove(const std::string& key) {
 void Bucket::spoil(const std::string& key) {
   if (!StoreKeys::subject_of(key)) return;
   Bytes& bytes = objects_.at(key);
-  const uint32_t kind = timeline_.random().below(3);
+  const uint32_t kind = random_.below(3);
   if (kind == 0 || bytes.empty()) {
     objects_.erase(key);
   } else if (kind == 1) {
-    bytes.resize(timeline_.random().below(bytes.size()));
+    bytes.resize(random_.below(bytes.size()));
   } else {
-    ++timeline_.one_of(bytes);
+    ++random_.one_of(bytes);
   }
   for (const Ledger::Item item : take_stock(key)) robbed_.insert(item);
 }
@@ -123,13 +123,12 @@ void SimulatedObjectStore::call(const std::function<Answer(Bucket&)>& effect, Do
       lifetime_.guard([this, done = std::move(done)](Duration delay, const Answer& given) {
         process_.post(delay, [done, given] { done(given); });
       });
-  const Duration trip = timeline_.spread(1ms, 20ms) + timeline_.between({}, bucket_.delay);
+  const Duration trip = random_.spread(1ms, 20ms) + random_.between({}, bucket_.delay);
   if (bucket_.is_down || bucket_.cut_off.contains(machine_))
     return answer(trip, {Status::kUnavailable, "it cannot be reached"});
-  if (bucket_.hangs || timeline_.random().chance(bucket_.doubt)) {
-    if (timeline_.random().chance(0.5f))
-      timeline_.after(timeline_.spread(100ms, 60s),
-                      [&bucket = bucket_, effect] { effect(bucket); });
+  if (bucket_.hangs || random_.chance(bucket_.doubt)) {
+    if (random_.chance(0.5f))
+      timeline_.after(random_.spread(100ms, 60s), [&bucket = bucket_, effect] { effect(bucket); });
     return answer(bucket_.hangs ? kDeadline : trip, {Status::kUnavailable, "it gave no answer"});
   }
   const Duration wait = bucket_.enqueue();

@@ -50,6 +50,7 @@ class Bucket {
   std::vector<Ledger::Item> take_stock(const std::string& key);
 
   Timeline& timeline_;
+  RandomStream random_ = timeline_.timing_stream("bucket");
   std::map<std::string, Bytes> objects_;
   std::map<std::string, std::vector<Ledger::Item>> items_;  // By the key of a pack or a first part.
   std::multiset<Ledger::Item> copies_;
@@ -76,6 +77,7 @@ class SimulatedObjectStore final : public ObjectStore {
   Bucket& bucket_;
   Process& process_;
   const std::string machine_;
+  RandomStream random_ = timeline_.timing_stream("store for " + machine_);
   Lifetime lifetime_;
 };
 

@@ -14,6 +14,15 @@ Order::Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32
   files.put(bytes_of(json));
 }
 
+Order::Order(std::string request_key, const ToyScene& of, uint64_t number)
+    : key(std::move(request_key)),
+      scene(of),
+      shot(fixed_shot(number, files)),
+      json(shot_to_json(shot)),
+      reference(scene.index, scene.blobs, shot, files) {
+  files.put(bytes_of(json));
+}
+
 Order::Order(std::string request_key, const Order& earlier)
     : key(std::move(request_key)),
       scene(earlier.scene),

@@ -10,6 +10,8 @@ namespace ferry::simulator {
 // A frame that an artist wants.
 struct Order {
   Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32_t rows, Random& random);
+  // The frame of that number, from `fixed_shot`.
+  Order(std::string request_key, const ToyScene& of, uint64_t number);
   // The same frame, as another job.
   Order(std::string request_key, const Order& earlier);
   // The same view, under other lights.

@@ -14,10 +14,12 @@ constexpr size_t kReorderedTasks = 4;
 }  // namespace
 
 Process::Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger,
-                 DiskLatency* disk)
+                 DiskLatency* disk, const std::string& name)
     : timeline_(timeline),
+      role_random_(timeline.timing_stream("role of " + name)),
+      random_(timeline.timing_stream("threads of " + name)),
       hardware_(hardware),
-      clock_offset_(timeline.between(24h, 2400h)),
+      clock_offset_(random_.between(24h, 2400h)),
       clock_rate_(1000 + drift),
       logger_(std::move(logger)),
       disk_(disk) {}
@@ -31,7 +33,7 @@ double Process::unix_seconds() const {
 }
 
 void Process::after(Duration delay, Task task) {
-  if (delay > Duration{}) delay = delay * 1000 / clock_rate_ + timeline_.between(2us, kTimerSlack);
+  if (delay > Duration{}) delay = delay * 1000 / clock_rate_ + random_.between(2us, kTimerSlack);
   post(delay, std::move(task));
 }
 
@@ -99,13 +101,13 @@ void Process::start_work(Pool pool) {
   if (threads.waiting.empty() || threads.busy == (computes ? hardware_.threads : kDiskThreads))
     return;
   ++threads.busy;
-  const auto chosen = threads.waiting.begin() +
-                      timeline_.random().below(min(threads.waiting.size(), kReorderedTasks));
+  const auto chosen =
+      threads.waiting.begin() + random_.below(min(threads.waiting.size(), kReorderedTasks));
   Offloaded task = std::move(*chosen);
   threads.waiting.erase(chosen);
 
   const Duration typical = computes ? hardware_.compute_time : hardware_.disk_time;
-  Duration length = timeline_.spread(typical / 4, typical * 4) * hardware_.slowness;
+  Duration length = random_.spread(typical / 4, typical * 4) * hardware_.slowness;
   if (computes && hardware_.loop_costs) {
     length = work_at_once(task.work, length);
     computed_ += length / hardware_.slowness;
@@ -123,11 +125,11 @@ void Process::start_work(Pool pool) {
     done();
   };
   if (disk_ == nullptr) {
-    post(timeline_.between({}, length), std::move(task.work));
+    post(random_.between({}, length), std::move(task.work));
     return post(length, std::move(finish));
   }
   const auto debt = std::make_shared<DiskLatency::Debt>();
-  post(timeline_.between({}, length),
+  post(random_.between({}, length),
        [this, debt, work = std::move(task.work)] { *debt = disk_->run_offloaded(work); });
   post(length, [this, debt, finish = std::move(finish)] {
     disk_->pay(*debt, [this, finish] { run(finish); });

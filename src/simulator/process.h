@@ -35,13 +35,14 @@ class Process final : public Runtime {
  public:
   using Logger = std::function<void(const std::string&)>;
 
-  // Its steady clock gains `drift` thousandths. `disk` is null if it has none.
+  // Its steady clock gains `drift` thousandths. `disk` is null if it has none. `name` names its
+  // random streams.
   Process(Timeline& timeline, const Hardware& hardware, int drift, Logger logger,
-          DiskLatency* disk = nullptr);
+          DiskLatency* disk = nullptr, const std::string& name = "a process");
 
   Instant now() const override;
   double unix_seconds() const override;
-  uint64_t random() override { return timeline_.random().bits(); }
+  uint64_t random() override { return role_random_.bits(); }
   Usage usage() const override { return {seconds(computed_)}; }
   void after(Duration delay, Task task) override;
   void run_in(Pool pool, Task work, Task done) override;
@@ -79,6 +80,8 @@ class Process final : public Runtime {
   void run_waiting();
 
   Timeline& timeline_;
+  RandomStream role_random_;
+  RandomStream random_;  // For its clock and its threads.
   const Hardware& hardware_;
   const Duration clock_offset_;
   const int64_t clock_rate_;  // In thousandths.

@@ -4,9 +4,9 @@
 
 namespace ferry::simulator {
 
-RemoteBake::RemoteBake(Timeline& timeline, std::span<const ToyTask> tasks)
-    : timeline_(timeline), tasks_(tasks) {
-  if (!tasks.empty()) number_ = timeline.random().below(1 << 30);
+RemoteBake::RemoteBake(RandomStream random, std::span<const ToyTask> tasks)
+    : random_(random), tasks_(tasks) {
+  if (!tasks.empty()) number_ = random_.below(1 << 30);
   restart();
 }
 
@@ -52,7 +52,7 @@ void RemoteBake::check(const pb::BakeOutcome& outcome) const {
 }
 
 void RemoteBake::begin_task() {
-  worker_ = timeline_.one_of(bakers_);
+  worker_ = random_.one_of(bakers_);
   chunks_sent_ = 0;
 }
 

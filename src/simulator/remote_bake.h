@@ -9,7 +9,7 @@ namespace ferry::simulator {
 // a receipt, must be the right one.
 class RemoteBake {
  public:
-  RemoteBake(Timeline& timeline, std::span<const ToyTask> tasks);
+  RemoteBake(RandomStream random, std::span<const ToyTask> tasks);
 
   bool is_done() const { return has_asked_ && wanted_.empty(); }
   void restart();
@@ -22,7 +22,7 @@ class RemoteBake {
   void check(const pb::BakeOutcome& outcome) const;
   void begin_task();
 
-  Timeline& timeline_;
+  RandomStream random_;
   std::span<const ToyTask> tasks_;
   uint64_t number_ = 0;
   uint64_t round_ = 0;

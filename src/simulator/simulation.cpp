@@ -109,7 +109,7 @@ class Simulation {
     await(kTimeToRepair, [this] { return hoarder_.unfilled(); });
     hoarder_.add_ballast();
     await(kTimeToRepair, [this] { return hoarder_.unexpired(status_); });
-    if (timeline_.random().chance(0.5f)) {
+    if (timeline_.story_stream("hoard").chance(0.5f)) {
       Machine& leader = farm_.leader();
       farm_.crash(leader, Farm::Crash::kKill);
       farm_.start(leader);
@@ -223,19 +223,18 @@ class Simulation {
   }
 
   void place_orders() {
-    Random& random = timeline_.random();
     for (uint32_t artist = 0; artist < scenario_.artists; ++artist) {
       const ToyScene& scene = choose_scene(artist);
       const bool floods = scenario_.has_flood && artist == 0;
       for (uint32_t i = 0; i < (floods ? kOrdersInAFlood : scenario_.orders_per_artist); ++i) {
         const uint32_t tiles =
-            scenario_.most_tiles - random.below(scenario_.most_tiles * 3 / 4 + 1);
-        const uint32_t rows = 1 + random.below(scenario_.most_rows);
-        Order& order =
-            orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, tiles, rows, random);
+            scenario_.most_tiles - workload_.below(scenario_.most_tiles * 3 / 4 + 1);
+        const uint32_t rows = 1 + workload_.below(scenario_.most_rows);
+        Order& order = orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, tiles,
+                                            rows, workload_);
         place(order, floods || scenario_.has_rivals ? std::optional(Duration{}) : std::nullopt);
         for (uint32_t n = 0; scenario_.relights && n < kRelights; ++n)
-          place(orders_.emplace_back(fmt::format("{}/{}", order.key, n), order, random), {});
+          place(orders_.emplace_back(fmt::format("{}/{}", order.key, n), order, workload_), {});
       }
     }
   }
@@ -245,10 +244,11 @@ class Simulation {
     Artist& placed =
         artists_.emplace_back(timeline_, farm_, order, scenario_.has(Fault::kFickleClient),
                               [this](const Exchange& seen) { witness(seen); });
-    timeline_.after(delay ? *delay : timeline_.between({}, scenario_.storm * 3 / 4),
-                    [this, &order, &placed] {
-                      if (scenario_.has_wrangler && timeline_.random().chance(0.5f))
-                        make_it_a_next_try(order);
+    RandomStream random = timeline_.story_stream("placing " + order.key);
+    const bool is_a_next_try = scenario_.has_wrangler && random.chance(0.5f);
+    timeline_.after(delay ? *delay : random.between({}, scenario_.storm * 3 / 4),
+                    [this, &order, &placed, is_a_next_try] {
+                      if (is_a_next_try) make_it_a_next_try(order);
                       placed.begin();
                     });
   }
@@ -278,7 +278,7 @@ class Simulation {
         fitting.push_back(&scene);
     }
     FERRY_ASSERT(!fitting.empty());
-    return *timeline_.one_of(fitting);
+    return *workload_.one_of(fitting);
   }
 
   void watch_farm() {
@@ -293,13 +293,13 @@ class Simulation {
                           scene.held() && scene.regions_short_of_copies() > 0);
         status_ = seen;
       }
-      if (timeline_.random().chance(0.2f)) operator_.switch_coordinator();
+      if (glances_.chance(0.2f)) operator_.switch_coordinator();
       // Draws could miss the leader for ever. A real client tries the coordinators in turn.
       if (status_.term() == 0 && timeline_.now() > kTimeToForm / 2) {
         const std::vector<Machine*> all = farm_.remaining(Machine::Role::kCoordinator);
         operator_.turn_to(*all[turns_of_the_operator_++ % all.size()]);
       }
-      timeline_.after(timeline_.between(200ms, 1s), [this] { watch_farm(); });
+      timeline_.after(glances_.between(200ms, 1s), [this] { watch_farm(); });
     });
   }
 
@@ -307,10 +307,13 @@ class Simulation {
     if (exchange.order != nullptr && exchange.order->is_discarded) return;
     for (const auto& promise : promises_) promise->witness(exchange);
     const pb::JobInfo* job = exchange.job();
-    if (exchange.response.scene().held() ||
-        (job != nullptr && (exchange.request.has_submit() || has_ended(*job)))) {
-      nemesis_.tempt();
-    }
+    const std::string whose = exchange.order != nullptr ? exchange.order->key : "";
+    if (exchange.response.scene().held())
+      nemesis_.tempt("the push of " + whose);
+    else if (job != nullptr && exchange.request.has_submit())
+      nemesis_.tempt("the submit of " + whose);
+    else if (job != nullptr && has_ended(*job))
+      nemesis_.tempt("the end of " + whose);
     sightings_.note(Sighting::kHarbor,
                     exchange.request.push().name() == "harbor" && exchange.response.scene().held());
     if (exchange.is_ok() && exchange.request.bake().work().chunks_size() > 0)
@@ -401,6 +404,8 @@ class Simulation {
   const Scenario& scenario_;
   Sightings sightings_;
   Timeline timeline_;
+  RandomStream workload_ = timeline_.story_stream("workload");
+  RandomStream glances_ = timeline_.timing_stream("the operator's glances");
   Farm farm_;
   Nemesis nemesis_;
   Client operator_;

@@ -1,13 +1,22 @@
 #include "simulator/timeline.h"
 
 #include <algorithm>
+#include <cstdlib>
 
 namespace ferry::simulator {
 namespace {
 
 constexpr uint64_t kMaxEventsAtOneMoment = 1'000'000;
 
+uint64_t timing_from_the_environment() {
+  const char* number = std::getenv("FERRY_SIMULATOR_TIMING");
+  return number == nullptr ? 0 : std::stoull(number);
+}
+
 }  // namespace
+
+Timeline::Timeline(uint64_t seed, bool verbose, uint64_t timing)
+    : seed_(seed), timing_(timing + timing_from_the_environment()), verbose_(verbose) {}
 
 void Timeline::after(Duration delay, Task task) {
   heap_.push_back({now_ + std::max(delay, Duration{}), next_serial_++, std::move(task)});
@@ -38,14 +47,13 @@ bool Timeline::run_until(const std::function<bool()>& condition, Duration limit,
   return condition();
 }
 
-Duration Timeline::between(Duration least, Duration most) {
-  return least + Duration(random_.bits() % static_cast<uint64_t>((most - least).count() + 1));
+RandomStream Timeline::story_stream(std::string_view name) {
+  const uint64_t key = hash_text(name);
+  return RandomStream(hash_of(seed_, key, streams_made_[key]++));
 }
 
-Duration Timeline::spread(Duration least, Duration most) {
-  const auto octaves = std::bit_width(static_cast<uint64_t>((most - Duration(1)) / least));
-  const Duration floor = least * (int64_t{1} << random_.below(octaves));
-  return between(floor, std::min(2 * floor, most));
+RandomStream Timeline::timing_stream(std::string_view name) {
+  return RandomStream(hash_of(story_stream(name).bits(), timing_));
 }
 
 }  // namespace ferry::simulator

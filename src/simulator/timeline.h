@@ -1,9 +1,10 @@
 #pragma once
 
+#include <unordered_map>
 #include <vector>
 
-#include "base/sampling/random.h"
 #include "runtime/runtime.h"
+#include "simulator/random_stream.h"
 
 namespace ferry::simulator {
 
@@ -20,11 +21,17 @@ class Violation : public Halt {
 
 // All the time and all the chance in one simulated world. Events run one at a time, and those of
 // the same moment in the order in which they were made, so a seed decides everything.
+//
+// Each source of chance has a stream of its own, so that one more draw or message in a role changes
+// no other source's numbers. A stream depends only on the seed, on its name, and on how many
+// streams of that name came before it, as the earlier lives of a process do.
 class Timeline {
  public:
   using Task = Runtime::Task;
 
-  Timeline(uint64_t seed, bool verbose) : random_(seed), verbose_(verbose) {}
+  // Another `timing` gives the same story with other timing streams. The environment variable
+  // FERRY_SIMULATOR_TIMING is added to it, to show whether a test depends on its luck.
+  Timeline(uint64_t seed, bool verbose, uint64_t timing = 0);
 
   Time now() const { return now_; }
   void after(Duration delay, Task task);
@@ -34,14 +41,12 @@ class Timeline {
   // Looks at the condition once in each `period`, and returns whether it came to hold in time.
   bool run_until(const std::function<bool()>& condition, Duration limit, Duration period);
 
-  Random& random() { return random_; }
-  Duration between(Duration least, Duration most);
-  // As likely to be in one octave as in any other.
-  Duration spread(Duration least, Duration most);
-  template <typename Items>
-  auto& one_of(Items& items) {
-    return items[random_.below(std::size(items))];
-  }
+  uint64_t seed() const { return seed_; }
+  // Makes a stream for the story: the machines, the frames, the faults and what people do.
+  RandomStream story_stream(std::string_view name);
+  // Makes a stream for the details that any change to a role moves: delays, lost packets, torn
+  // files and the roles' own random numbers.
+  RandomStream timing_stream(std::string_view name);
 
   // Two runs with the same trace did the same things at the same times.
   void add_to_trace(uint64_t value) { trace_ = hash_of(trace_, value); }
@@ -66,7 +71,9 @@ class Timeline {
     }
   };
 
-  Random random_;
+  const uint64_t seed_;
+  const uint64_t timing_;
+  std::unordered_map<uint64_t, uint64_t> streams_made_;  // By the hash of their name.
   const bool verbose_;
   std::vector<Event> heap_;
   Time now_{};

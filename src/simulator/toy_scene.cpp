@@ -243,10 +243,13 @@ ToyScene plan_yard() {
   return scene;
 }
 
+std::string draw_sky(Random& random, BlobShelf& images) {
+  return blob_reference(images.put(encode_image_blob(noise(random, 8, TexelFormat::kRgbe))));
+}
+
 std::vector<Light> draw_lights(Random& random, BlobShelf& images) {
   EnvironmentLight sky;
-  if (random.chance(0.4f))
-    sky.image = blob_reference(images.put(encode_image_blob(noise(random, 8, TexelFormat::kRgbe))));
+  if (random.chance(0.4f)) sky.image = draw_sky(random, images);
   std::vector<Light> lights = {{"sky", sky}};
   if (random.chance(0.6f)) lights.push_back({"sun", DistantLight{{1, -1, -1}, Rgb::gray(3), 2}});
   if (random.chance(0.4f))
@@ -341,6 +344,25 @@ Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& ran
                         {"subsurface_radius", 0.3f}}}};
   }
   for (size_t i = 1; i < shot.lights.size(); ++i) shot.lights[i].group = std::to_string(i % 3);
+  return shot;
+}
+
+Shot fixed_shot(uint64_t number, BlobShelf& images) {
+  Random random(number);
+  Shot shot;
+  shot.camera.position = {random.uniform(-6, 6), 5, 11};
+  shot.camera.look_at = {0, 0, 0};
+  shot.camera.fov = 70;
+  shot.camera.fov_axis = CameraSettings::FovAxis::kHorizontal;
+  shot.seed = random.below(1 << 30);
+  EnvironmentLight sky;
+  if (number % 2 == 1) sky.image = draw_sky(random, images);
+  shot.lights = {{"sky", sky}, {"sun", DistantLight{{1, -1, -1}, Rgb::gray(3), 2}}};
+  shot.width = kTileSide * 12 + 8;
+  shot.height = 16;
+  shot.crop = PixelRect{8, 4, shot.width, 12};
+  shot.samples = 12;
+  shot.bounces = 3;
   return shot;
 }
 

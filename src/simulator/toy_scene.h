@@ -59,5 +59,9 @@ ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size, uin
 Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& random,
                BlobShelf& images);
 Shot draw_relight(Shot shot, Random& random, BlobShelf& images);
+// A shot for scripted tests, which stays the same when `draw_shot` learns a new feature. All have
+// twelve tiles of eight rows, and about the mean cost of a drawn shot of that size. Each number has
+// a view and a seed of its own, and an odd number also has a sky of its own on the shelf.
+Shot fixed_shot(uint64_t number, BlobShelf& images);
 
 }  // namespace ferry::simulator

@@ -23,18 +23,17 @@ void Wrangler::look() {
   pb::ApiRequest request;
   request.mutable_farm();
   client_.ask(nullptr, request, [this](const Exchange& exchange) {
-    timeline_.after(timeline_.spread(100ms, 2s), [this] { look(); });
+    timeline_.after(random_.spread(100ms, 2s), [this] { look(); });
     if (!exchange.is_ok()) return;
     status_ = exchange.response.farm();
     for (const pb::JobInfo& job : status_.jobs()) change_job(job);
     if (!is_busy_) return;
-    Random& random = timeline_.random();
-    if (random.chance(0.04f) && bought_ < kMostBought) buy();
-    if (status_.workers().empty() || !random.chance(0.5f)) return;
+    if (random_.chance(0.04f) && bought_ < kMostBought) buy();
+    if (status_.workers().empty() || !random_.chance(0.5f)) return;
     const pb::WorkerInfo& worker =
-        status_.workers(static_cast<int>(random.below(status_.workers_size())));
+        status_.workers(static_cast<int>(random_.below(status_.workers_size())));
     const bool is_news = timeline_.now() - exchange.asked < 100ms;
-    if (worker.drained() && is_news && random.chance(0.6f)) {
+    if (worker.drained() && is_news && random_.chance(0.6f)) {
       retire(worker.name());
     } else {
       change_worker(worker);
@@ -43,16 +42,15 @@ void Wrangler::look() {
 }
 
 void Wrangler::change_job(const pb::JobInfo& job) {
-  Random& random = timeline_.random();
   const auto order = std::ranges::find(orders_, job.job(), &Order::job);
   if (order == orders_.end() || has_ended(job)) return;
-  if (!job.paused_by_request() && !(is_busy_ && random.chance(0.2f))) return;
+  if (!job.paused_by_request() && !(is_busy_ && random_.chance(0.2f))) return;
   pb::ApiRequest request;
   pb::JobChange& change = *request.mutable_change();
   change.set_job(job.job());
   change.set_version(job.version());
-  if (is_busy_ && random.chance(0.4f)) {
-    change.set_priority(static_cast<int32_t>(random.below(1000)) - 500);
+  if (is_busy_ && random_.chance(0.4f)) {
+    change.set_priority(static_cast<int32_t>(random_.below(1000)) - 500);
   } else {
     change.set_paused(!job.paused_by_request());
   }
@@ -62,7 +60,7 @@ void Wrangler::change_job(const pb::JobInfo& job) {
 
 void Wrangler::change_worker(const pb::WorkerInfo& worker) {
   const bool forgets = !worker.up() && may_forget(worker.name());
-  if (!forgets && !timeline_.random().chance(0.3f)) return;
+  if (!forgets && !random_.chance(0.3f)) return;
   pb::ApiRequest request;
   pb::WorkerChange& change = *request.mutable_change_worker();
   change.set_worker(worker.name());
@@ -101,15 +99,14 @@ void Wrangler::retire(const std::string& name) {
 void Wrangler::buy() {
   ++bought_;
   Machine& machine = farm_.add(Machine::Role::kWorker);
-  machine.memory = scenario_.memory << timeline_.random().below(3);
+  machine.memory = scenario_.memory << random_.below(3);
   farm_.start(machine);
 }
 
 void Wrangler::send(Order* order, const pb::ApiRequest& request) {
   const auto ask = [this, order, request] { client_.ask(order, request, [](const Exchange&) {}); };
-  Random& random = timeline_.random();
-  if (random.chance(0.8f)) ask();
-  if (random.chance(0.5f)) timeline_.after(timeline_.spread(1ms, kLongestEcho), ask);
+  if (random_.chance(0.8f)) ask();
+  if (random_.chance(0.5f)) timeline_.after(random_.spread(1ms, kLongestEcho), ask);
 }
 
 std::string Wrangler::unfinished_drain() const {

@@ -28,6 +28,7 @@ class Wrangler {
   void send(Order* order, const pb::ApiRequest& request);
 
   Timeline& timeline_;
+  RandomStream random_ = timeline_.story_stream("wrangler");
   const Scenario& scenario_;
   Farm& farm_;
   std::deque<Order>& orders_;

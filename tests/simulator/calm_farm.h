@@ -8,9 +8,12 @@
 namespace ferry::simulator {
 
 // The real roles, with four workers, and no faults but those that a test makes.
-class CalmFarm : public ::testing::Test {
+class CalmWorld {
  protected:
-  explicit CalmFarm(const Scenario& chosen = scenario()) : scenario_(chosen) { run_for(5s); }
+  CalmWorld(const Scenario& chosen, uint64_t timing)
+      : scenario_(chosen), timeline_(1, false, timing) {
+    run_for(5s);
+  }
 
   static Scenario scenario() {
     Scenario calm = Variation{.workers = 4, .faults = "none", .memory = 64 * kMegabyte}.scenario();
@@ -26,10 +29,10 @@ class CalmFarm : public ::testing::Test {
     return timeline_.run_until(condition, limit, 10ms);
   }
 
+  // Orders the next of the fixed frames.
   Artist& order(const ToyScene& scene = toy_scenes().front()) {
-    Order& order = orders_.emplace_back(fmt::format("ann/{}", orders_.size()), scene, 12, 8,
-                                        timeline_.random());
-    return place(order);
+    const size_t number = orders_.size();
+    return place(orders_.emplace_back(fmt::format("ann/{}", number), scene, number));
   }
   Artist& place(Order& order) {
     Artist& artist =
@@ -96,7 +99,7 @@ class CalmFarm : public ::testing::Test {
 
   const Scenario scenario_;
   Sightings sightings_;
-  Timeline timeline_{1, false};
+  Timeline timeline_;
   Farm farm_{timeline_, scenario_, sightings_};
   Client operator_{timeline_, farm_, "operator", [](const Exchange&) {}};
   std::deque<Order> orders_;
@@ -105,6 +108,11 @@ class CalmFarm : public ::testing::Test {
   int refused_pushes_ = 0;
   int failed_uploads_ = 0;
   Duration longest_upload_{};
+};
+
+class CalmFarm : public ::testing::Test, protected CalmWorld {
+ protected:
+  explicit CalmFarm(const Scenario& chosen = scenario()) : CalmWorld(chosen, 0) {}
 };
 
 }  // namespace ferry::simulator

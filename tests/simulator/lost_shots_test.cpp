@@ -52,8 +52,8 @@ class LostShots : public CalmFarm {
   }
   void push_again(const Order& first) {
     std::string key = first.key + "/another";
-    ASSERT_TRUE(
-        finishes(place(orders_.emplace_back(key, first.scene, 2, 2, timeline_.random())), 60s));
+    Random random(orders_.size());
+    ASSERT_TRUE(finishes(place(orders_.emplace_back(key, first.scene, 2, 2, random)), 60s));
   }
   static BlobId sky_of(const Order& order) {
     const auto other = [&](const auto& file) {

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/units.h"
-#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -103,17 +102,8 @@ TEST(Simulation, NoCountFallsIfAWorkerIsLostAsEtcdGoesBackInTime) {
 }
 
 TEST(Simulation, SharesTheFarmBesideAFlood) {
-  constexpr const char* kFaults = "kill-leader,kill-worker";
-  expect_promises_kept({.faults = kFaults, .flood = true}, 1, {});
-  expect_promises_kept({.seed = 3, .faults = kFaults, .flood = true}, 7, {kRivalry, kTakeover});
-}
-
-TEST(Simulation, SharesTheFarmWithAFrameOfFewTilesBesideAFlood) {
-  const Variation variation{.seed = 2, .faults = "kill-leader,kill-worker", .flood = true};
-  const std::string violation = simulate(variation.scenario()).violation;
-  const bool is_unfair = violation.find("of the farm too much") != std::string::npos;
-  EXPECT_TRUE(is_unfair || violation.empty()) << violation;
-  testing::known_bug("resting-job-loses-its-share", !is_unfair, violation);
+  expect_promises_kept({.faults = "kill-leader,kill-worker", .flood = true}, 9,
+                       {kRivalry, kTakeover});
 }
 
 TEST(Simulation, SharesTheFarmWithASmallJobBesideAFlood) {

@@ -8,11 +8,12 @@
 namespace ferry::simulator {
 namespace {
 
-class SlowFrames : public CalmFarm {
+class SlowFrames : protected CalmWorld {
  protected:
   using Filter = bool (*)(const Shot&);
 
-  SlowFrames(const Scenario& chosen, uint32_t threads) : CalmFarm(chosen) {
+  SlowFrames(const Scenario& chosen, uint32_t threads, uint64_t timing)
+      : CalmWorld(chosen, timing) {
     for (size_t index = 0; index < chosen.workers; ++index) set_threads(worker(index), threads);
     run_for(5s);
   }
@@ -64,11 +65,15 @@ class SlowFrames : public CalmFarm {
   Random random_{1};
 };
 
-class LongPathsBesideAFlood : public SlowFrames {
- protected:
-  static constexpr uint32_t kThreads = 3;
+class LongPathsBesideAFlood : SlowFrames {
+ public:
+  explicit LongPathsBesideAFlood(uint64_t timing)
+      : SlowFrames(farm_of(3, 600ms), kThreads, timing) {}
 
-  LongPathsBesideAFlood() : SlowFrames(farm_of(3, 600ms), kThreads) {}
+  std::string play();
+
+ private:
+  static constexpr uint32_t kThreads = 3;
 
   static bool has_long_paths(const Shot& shot) {
     return shot.samples > 16 && shot.bounces > 5 && !shot.materials.empty();
@@ -85,7 +90,7 @@ class LongPathsBesideAFlood : public SlowFrames {
 };
 
 // The bound is that of the simulator's own check of the shares.
-TEST_F(LongPathsBesideAFlood, GetTheirArtistsShare) {
+std::string LongPathsBesideAFlood::play() {
   const ToyScene& scene = toy_scenes().front();
   for (int flood = 0; flood < 20; ++flood) place(draw("ann", scene, 12, 8, is_plain));
   constexpr double kMostAhead = 2 * FairShare::kHorizon;
@@ -93,18 +98,25 @@ TEST_F(LongPathsBesideAFlood, GetTheirArtistsShare) {
   for (int frames = 0; frames < 8 && ahead <= kMostAhead; ++frames) {
     Order& small = draw("bob", scene, 1, 1, has_long_paths);
     const Artist& bob = place(small);
-    ASSERT_TRUE(run_until([&] { return bob.is_satisfied(); }, 10min));
+    EXPECT_TRUE(run_until([&] { return bob.is_satisfied(); }, 10min));
     EXPECT_EQ(info(small).state(), pb::JobInfo::DONE);
     ahead = work_had_by("ann") - 2 * work_had_by("bob");
   }
-  testing::known_bug("resting-job-loses-its-share", ahead <= kMostAhead,
-                     fmt::format("the flood had {:.0f} s of the farm too much", ahead));
+  return ahead <= kMostAhead ? ""
+                             : fmt::format("the flood had {:.0f} s of the farm too much", ahead);
 }
 
-class TinyWorkers : public SlowFrames {
- protected:
-  TinyWorkers() : SlowFrames(chosen(), 3) {}
+TEST(LongPathsBesideAFlood, GetTheirArtistsShare) {
+  testing::known_bug<LongPathsBesideAFlood>("resting-job-loses-its-share");
+}
 
+class TinyWorkers : SlowFrames {
+ public:
+  explicit TinyWorkers(uint64_t timing) : SlowFrames(chosen(), 3, timing) {}
+
+  std::string play();
+
+ private:
   static Scenario chosen() {
     Scenario tiny = farm_of(6, 150ms);
     tiny.memory = kMegabyte / 2;
@@ -118,7 +130,7 @@ class TinyWorkers : public SlowFrames {
   }
 };
 
-TEST_F(TinyWorkers, DoNotGoAtThePaceOfOneThreadThatServesAHotRegion) {
+std::string TinyWorkers::play() {
   constexpr double kMostSlowdown = 1.25;
   Order& first = draw("ann", toy_scenes().front(), 12, 2, is_narrow);
   const Duration usual = time_taken(first);
@@ -127,14 +139,22 @@ TEST_F(TinyWorkers, DoNotGoAtThePaceOfOneThreadThatServesAHotRegion) {
     leave_one_thread_to(weakest);
     slowdown = seconds(time_taken(repeat(first))) / seconds(usual);
   }
-  testing::known_bug("tiny-workers-outlast-the-simulator", slowdown <= kMostSlowdown,
-                     fmt::format("with 16 threads of 18, it took {:.2f} times as long", slowdown));
+  return slowdown <= kMostSlowdown
+             ? ""
+             : fmt::format("with 16 threads of 18, it took {:.2f} times as long", slowdown);
 }
 
-class ConstantChurn : public SlowFrames {
- protected:
-  ConstantChurn() : SlowFrames(chosen(), 1) {}
+TEST(TinyWorkers, DoNotGoAtThePaceOfOneThreadThatServesAHotRegion) {
+  testing::known_bug<TinyWorkers>("tiny-workers-outlast-the-simulator");
+}
 
+class ConstantChurn : SlowFrames {
+ public:
+  explicit ConstantChurn(uint64_t timing) : SlowFrames(chosen(), 1, timing) {}
+
+  std::string play();
+
+ private:
   static Scenario chosen() {
     Scenario stored = farm_of(8, 150ms);
     stored.has_store = true;
@@ -147,7 +167,7 @@ class ConstantChurn : public SlowFrames {
   }
 };
 
-TEST_F(ConstantChurn, AtMostTriplesTheTimeOfAFrame) {
+std::string ConstantChurn::play() {
   const ToyScene& scene = toy_scenes()[2];
   Order& first = draw("ann", scene, 12, 8, is_wide);
   const Duration usual = time_taken(first);
@@ -160,35 +180,50 @@ TEST_F(ConstantChurn, AtMostTriplesTheTimeOfAFrame) {
   for (const Time end = timeline_.now() + 3 * usual;
        timeline_.now() < end && !finishes(artist, 3s);)
     replace_the_oldest_worker();
-  testing::known_bug("churn-outruns-repairs", artist.is_satisfied(),
-                     fmt::format("it has {:.0f}% of its samples", 100 * job_.progress()));
+  std::string symptom = artist.is_satisfied()
+                            ? ""
+                            : fmt::format("it has {:.0f}% of its samples", 100 * job_.progress());
   EXPECT_TRUE(finishes(artist, 10min));
+  return symptom;
 }
 
-class BusyDisks : public SlowFrames {
- protected:
-  BusyDisks() : SlowFrames(farm_of(20, 150ms), 2) {}
+TEST(ConstantChurn, AtMostTriplesTheTimeOfAFrame) {
+  testing::known_bug<ConstantChurn>("churn-outruns-repairs");
+}
 
+class BusyDisks : SlowFrames {
+ public:
+  explicit BusyDisks(uint64_t timing) : SlowFrames(farm_of(20, 150ms), 2, timing) {}
+
+  std::string play();
+
+ private:
   void delay_the_disks(Duration delay) {
     for (Machine* each : farm_.remaining(Machine::Role::kWorker))
       each->disk.latency.set_delay(delay);
   }
 };
 
-TEST_F(BusyDisks, HaveLittleTracedTwiceThoughATenthOfTheWorkersAreKilled) {
+std::string BusyDisks::play() {
   Order& order = draw("ann", toy_scenes().back(), 12, 8, is_wide);
   const Artist& artist = place(order);
-  ASSERT_TRUE(run_until([&] { return job_.counters().rays() > 0; }, 60s));
+  EXPECT_TRUE(run_until([&] { return job_.counters().rays() > 0; }, 60s));
   for (size_t index = 0; index < scenario_.workers; index += 10) restart(worker(index));
   delay_the_disks(6s);
   const uint64_t most = order.reference.rays() * 3 / 2;
   const auto is_wasteful = [&] { return job_.counters().rays() > most; };
   run_until([&] { return is_wasteful() || job_.state() == pb::JobInfo::DONE; }, 30min);
-  testing::known_bug("busy-disks-repeat-work", !is_wasteful(),
-                     fmt::format("it has cast 1.5 times its rays, and has {:.0f}% of its samples",
-                                 100 * job_.progress()));
+  std::string symptom =
+      !is_wasteful() ? ""
+                     : fmt::format("it has cast 1.5 times its rays, and has {:.0f}% of its samples",
+                                   100 * job_.progress());
   delay_the_disks({});
   EXPECT_TRUE(finishes(artist, 10min));
+  return symptom;
+}
+
+TEST(BusyDisks, HaveLittleTracedTwiceThoughATenthOfTheWorkersAreKilled) {
+  testing::known_bug<BusyDisks>("busy-disks-repeat-work");
 }
 
 }  // namespace

@@ -116,10 +116,8 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeWaitsForWorkersThatItDoesNotKnow) {
 
 TEST_F(Stalls, NoCountFallsIfEtcdForgetsOnlyCountsAndAKeeperIsLost) {
   for (size_t index = 0; index < 4; ++index) worker(index).hardware.compute_time = 500ms;
-  // Only a frame of several passes has counts while it runs.
-  do orders_.emplace_back("ann/0", toy_scenes().front(), 12, 8, timeline_.random());
-  while (orders_.back().shot.samples < 8);
-  place(orders_.back());
+  order();
+  ASSERT_GE(orders_.back().shot.samples, 8) << "only a frame of several passes has counts early";
   ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::RUNNING; }, 25s));
   const std::map<std::string, std::string> backup = farm_.etcd.entries();
   ASSERT_TRUE(run_until([&] { return job_.least_samples() > 0; }, 60s));
@@ -220,8 +218,8 @@ TEST_F(Stalls, AWorkerThatLosesEveryRayIsRelievedOfItsWork) {
 }
 
 TEST_F(Stalls, AWorkerInACrashLoopCostsLittleMoreThanOneThatStaysDown) {
-  Order& frame = orders_.emplace_back("ann/0", toy_scenes().back(), 12, 8, timeline_.random());
-  ASSERT_TRUE(finishes(place(frame), 120s));
+  ASSERT_TRUE(finishes(order(toy_scenes().back()), 120s));
+  const Order& frame = orders_.back();
   for (size_t index = 0; index < 4; ++index) worker(index).hardware.compute_time = 300ms;
   const auto time_a_frame = [&] {
     const Time began = timeline_.now();

@@ -96,12 +96,8 @@ TEST_F(StoreOutage, TheWorkersOfAPushRenderAnyViewThoughOneIsLostAndAllRestart) 
     farm_.lose(worker(0));
     for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) restart(*machine);
   });
-  for (int views = 0; views < 3;) {
-    const Order view("ann/view", scene_, 12, 8, timeline_.random());
-    if (!shot_blobs(view.shot).empty()) continue;  // The workers lack a new sky.
-    trace(another_of(view));
-    ++views;
-  }
+  // The odd frames have new skies, which the workers lack.
+  for (const uint64_t frame : {2, 4, 6}) trace(another_of(Order("ann/view", scene_, frame)));
 }
 
 TEST_F(StoreOutage, OfHalfASecondFailsNoRequest) {

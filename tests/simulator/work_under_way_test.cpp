@@ -5,9 +5,9 @@ namespace ferry::simulator {
 namespace {
 
 // A farm whose pieces take many seconds, as on workers that share cores.
-class WorkUnderWay : public CalmFarm {
+class SlowPieces : protected CalmWorld {
  protected:
-  WorkUnderWay() : CalmFarm(with_slow_turns()) {}
+  explicit SlowPieces(uint64_t timing = 0) : CalmWorld(with_slow_turns(), timing) {}
 
   static Scenario with_slow_turns() {
     Scenario slow = scenario();
@@ -19,15 +19,17 @@ class WorkUnderWay : public CalmFarm {
     return shot.samples >= 8 && film_tiles(shot.window()).count() >= 6;
   }
   // Its paths take a few seconds.
-  Artist& begin_a_frame() {
-    return begin_a_frame(timeline_.random(), [](const Shot& shot) {
-      return shot.bounces < 5 && shot.materials.empty();
-    });
-  }
-  Artist& begin_a_frame(Random& random, bool (*is_fit)(const Shot&)) {
+  Artist& begin_a_frame() { return await_rays(order()); }
+  Artist& begin_a_frame_with_walks() {
+    Random random(1);
+    const auto has_walks = [](const Shot& shot) {
+      return shot.bounces > 0 && !shot.materials.empty();
+    };
     do orders_.emplace_back("ann/0", toy_scenes().front(), 12, 8, random);
-    while (!has_many_pieces(orders_.back().shot) || !is_fit(orders_.back().shot));
-    Artist& artist = place(orders_.back());
+    while (!has_many_pieces(orders_.back().shot) || !has_walks(orders_.back().shot));
+    return await_rays(place(orders_.back()));
+  }
+  Artist& await_rays(Artist& artist) {
     EXPECT_TRUE(run_until([&] { return job_.counters().rays() > 0; }, 60s));
     return artist;
   }
@@ -58,6 +60,8 @@ class WorkUnderWay : public CalmFarm {
   }
 };
 
+class WorkUnderWay : public ::testing::Test, protected SlowPieces {};
+
 TEST_F(WorkUnderWay, OutlastsWorkersThatKeepJoining) {
   const Artist& artist = begin_a_frame();
   for (int added = 0; added < 12 && !finishes(artist, 2s); ++added) add_a_worker();
@@ -71,14 +75,20 @@ TEST_F(WorkUnderWay, AddsUpThoughTheJobStopsBeforeItsPiecesEnd) {
   EXPECT_TRUE(ends_between_stops(artist));
 }
 
+struct WalksBetweenStops : SlowPieces {
+  explicit WalksBetweenStops(uint64_t timing) : SlowPieces(timing) {}
+
+  std::string play() {
+    const Artist& artist = begin_a_frame_with_walks();
+    const bool has_ended = ends_between_stops(artist);
+    EXPECT_GT(job_.progress(), 0);
+    EXPECT_TRUE(finishes(artist, 10min));
+    return has_ended ? "" : "the walks start again";
+  }
+};
+
 TEST_F(WorkUnderWay, AddsUpThoughItsWalksOutlastTheTimeBetweenStops) {
-  Random random(1);
-  const Artist& artist = begin_a_frame(
-      random, [](const Shot& shot) { return shot.bounces > 0 && !shot.materials.empty(); });
-  testing::known_bug("stops-outrun-long-paths", ends_between_stops(artist),
-                     "the walks start again");
-  EXPECT_GT(job_.progress(), 0);
-  EXPECT_TRUE(finishes(artist, 10min));
+  testing::known_bug<WalksBetweenStops>("stops-outrun-long-paths");
 }
 
 TEST_F(WorkUnderWay, IsNotAwaitedFromAStraggler) {

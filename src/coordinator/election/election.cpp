@@ -131,7 +131,8 @@ void Election::observe(const std::optional<std::string>& held) {
   if (seen_ != held) {
     seen_ = held;
     seen_since_ = runtime_.now();
-    probe_at_ = seen_since_ + kProbeAfter;
+    // Probes go out on ticks, and this answer has come just after one, so take the nearest tick.
+    probe_at_ = seen_since_ + kProbeAfter - kTick / 2;
     leader_is_gone_ = false;
   }
   leader_url_ = held->substr(held->rfind(' ') + 1);

@@ -208,7 +208,7 @@ class LoadSimulation {
     const auto keep_finals_going = [&] {
       std::erase_if(finals, std::bind_front(&LoadSimulation::has_ended, this));
       while (finals.size() < department.finals) {
-        const Department::Request& like = timeline_.one_of(requests);
+        const Department::Request& like = random_.one_of(requests);
         finals.push_back(
             submit(shot_of(like.view, load_.width, load_.height, load_.samples, next_seed_++),
                    like.artist));
@@ -353,6 +353,7 @@ class LoadSimulation {
   std::map<uint32_t, std::map<const Machine*, TracedWork>> work_;  // By job.
   Sightings sightings_;
   Timeline timeline_;
+  RandomStream random_ = timeline_.story_stream("finals");
   PacketNetwork packets_;
   Farm farm_;
   Client client_;

@@ -28,13 +28,12 @@ Holdings listed_by(Site& site) {
 
 // Few orders share a scene, so that what is removed is soon collected, and yet comes again.
 Order& Audit::draw_order() {
-  Random& random = timeline_.random();
   const std::string name = fmt::format("take-{}", scenes_.size());
   ToyScene& scene = scenes_.emplace_back(
-      random.chance(0.3f) ? toy_scenes()[random.below(2)]
-                          : bake_crates(name, 2 + random.below(5), 4 * kKilobyte));
+      random_.chance(0.3f) ? toy_scenes()[random_.below(2)]
+                           : bake_crates(name, 2 + random_.below(5), 4 * kKilobyte));
   scene.name = name;
-  return orders_.try_emplace(name, "ann/" + name, scene, 1 + random.below(3), 2, random)
+  return orders_.try_emplace(name, "ann/" + name, scene, 1 + random_.below(3), 2, random_)
       .first->second;
 }
 
@@ -131,7 +130,7 @@ void Audit::rehearse(const std::string& name) try {
   if (!has_records && !must_be_listed) return;
 
   timeline_.log("auditor", "rehearses {}", name);
-  Timeline timeline(timeline_.random().bits(), verbose_);
+  Timeline timeline(timeline_.story_stream("rehearsal").bits(), verbose_);
   Site site(timeline, copy);
   // What is traced again must not make up for what the backup lacks.
   site.gate = [](const Machine& machine, std::string_view verb, const std::string&) {

@@ -50,6 +50,7 @@ class Audit {
   void check_image(Site& site, const pb::JobInfo& job);
 
   Timeline& timeline_;
+  RandomStream random_ = timeline_.story_stream("orders");
   const bool verbose_;
   std::deque<ToyScene> scenes_;
   std::map<std::string, Order> orders_;

@@ -30,7 +30,7 @@ class Restores {
 
  private:
   void play() {
-    if (timeline_.random().chance(0.3f)) audit_.bucket.delay = timeline_.spread(20ms, 400ms);
+    if (random_.chance(0.3f)) audit_.bucket.delay = random_.spread(20ms, 400ms);
     current_ = &studios_.emplace_back(timeline_, audit_, keep_images_);
     inspect();
     for (int i = 0; i < kDisasters; ++i) {
@@ -60,7 +60,7 @@ class Restores {
 
   void work() {
     current_->begin();
-    current_->site.run_for(timeline_.between(30s, 150s));
+    current_->site.run_for(random_.between(30s, 150s));
   }
 
   void back_up_in_peace() {
@@ -77,27 +77,26 @@ class Restores {
   }
 
   void recover_from_a_disaster() {
-    Random& random = timeline_.random();
     Studio& old = *current_;
     for (Studio& studio : studios_) {
       if (&studio != &old) studio.saboteur.switch_off();
     }
     timeline_.log("operator", "the farm is lost or cut off");
-    if (random.chance(0.6f)) {
+    if (random_.chance(0.6f)) {
       old.saboteur.switch_off();
     } else {
       old.saboteur.cut_off = {Role::kCoordinator};
-      if (random.chance(0.5f)) old.saboteur.cut_off.insert(Role::kWorker);
+      if (random_.chance(0.5f)) old.saboteur.cut_off.insert(Role::kWorker);
     }
-    if (random.chance(0.2f)) timeline_.after(timeline_.between(24s, 40s), [&] { bring_back(old); });
-    if (random.chance(0.4f)) rehearse_all();
+    if (random_.chance(0.2f)) timeline_.after(random_.between(24s, 40s), [&] { bring_back(old); });
+    if (random_.chance(0.4f)) rehearse_all();
 
     Studio& heir = studios_.emplace_back(timeline_, audit_, keep_images_);
     heir.site.status();
     heir.saboteur.begin();
     is_restoring_ = true;
     std::optional<std::string> restored;
-    for (uint32_t tries = random.chance(0.15f) ? 1 : 5; tries > 0 && !restored; --tries)
+    for (uint32_t tries = random_.chance(0.15f) ? 1 : 5; tries > 0 && !restored; --tries)
       restored = restore(heir.site);
     is_restoring_ = false;
     if (!restored) return check_that_nothing_has_changed(old, heir);
@@ -105,11 +104,9 @@ class Restores {
     old.is_replaced = true;
     heir.holdings = audit_.backups.at(*restored).holdings;
     current_ = &heir;
-    if (random.chance(0.6f))
-      timeline_.after(timeline_.spread(100ms, 30s), [&] { bring_back(old); });
-    if (random.chance(0.5f))
-      timeline_.after(timeline_.spread(1s, 30s),
-                      [&] { move_disks(old.site.farm, heir.site.farm); });
+    if (random_.chance(0.6f)) timeline_.after(random_.spread(100ms, 30s), [&] { bring_back(old); });
+    if (random_.chance(0.5f))
+      timeline_.after(random_.spread(1s, 30s), [&] { move_disks(old.site.farm, heir.site.farm); });
   }
 
   void bring_back(Studio& old) {
@@ -122,7 +119,7 @@ class Restores {
     timeline_.log("operator", "old workers join the new farm");
     for (size_t i = 0; i < to.machines().size(); ++i) {
       Machine& worker = to.machines()[i];
-      if (worker.role != Role::kWorker || timeline_.random().chance(0.3f)) continue;
+      if (worker.role != Role::kWorker || random_.chance(0.3f)) continue;
       to.crash(worker, Farm::Crash::kKill);
       worker.disk.replace_with(from.machines()[i].disk.files());
       to.start(worker);
@@ -139,12 +136,11 @@ class Restores {
 
   // Does as `ferry restore` does, with any backup that is listed. Returns its name, unless refused.
   std::optional<std::string> restore(Site& site) {
-    site.run_for(timeline_.spread(100ms, 10s));
+    site.run_for(random_.spread(100ms, 10s));
     const pb::ApiResponse listing = list_backups(site);
     if (listing.backups().empty()) return std::nullopt;
-    const std::string name =
-        listing.backups(timeline_.random().below(listing.backups_size())).backup();
-    const Time until = timeline_.now() + timeline_.spread(25s, 400s);
+    const std::string name = listing.backups(random_.below(listing.backups_size())).backup();
+    const Time until = timeline_.now() + random_.spread(25s, 400s);
     const pb::ApiResponse answer = site.ask(Site::backup_change(pb::BackupChange::RESTORE, name),
                                             [&] { return timeline_.now() >= until; });
     timeline_.log("operator", "restores {}: {} {}", name,
@@ -170,8 +166,9 @@ class Restores {
   }
 
   Timeline timeline_;
+  RandomStream random_ = timeline_.story_stream("disasters");
   Audit audit_;
-  const Duration keep_images_ = timeline_.random().chance(0.4f) ? Duration(40s) : Duration(10h);
+  const Duration keep_images_ = random_.chance(0.4f) ? Duration(40s) : Duration(10h);
   std::deque<Studio> studios_;
   Studio* current_ = nullptr;
   bool is_restoring_ = false;  // So it is not known which farm has the store.

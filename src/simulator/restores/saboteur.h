@@ -46,6 +46,8 @@ class Saboteur {
   void land_some_late_calls();
 
   Timeline& timeline_;
+  RandomStream strikes_ = timeline_.story_stream("saboteur's strikes");
+  RandomStream random_ = timeline_.story_stream("saboteur");
   Site& site_;
   std::set<std::string>& deletions_;
   const float violence_;   // The chance that the leader is struck at the first step of a kind,

@@ -82,8 +82,8 @@ class Site {
   const Sightings& sightings() const { return sightings_; }
   // Pushes the scene, and says whether a frame of it is done within a minute.
   bool renders(const ToyScene& scene) {
-    Order& order = orders_.emplace_back(fmt::format("ann/{}", timeline_.random().bits()), scene, 12,
-                                        8, timeline_.random());
+    const uint64_t key = timeline_.story_stream("a site's request key").bits();
+    Order& order = orders_.emplace_back(fmt::format("ann/{}", key), scene, key);
     Artist& artist = artists_.emplace_back(timeline_, farm, order, false, [](const Exchange&) {});
     artist.never_cancel();
     artist.begin();

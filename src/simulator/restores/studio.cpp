@@ -33,7 +33,7 @@ void Studio::rest() {
 }
 
 void Studio::repeat(Chore chore, Duration least, Duration most) {
-  timeline_.after(timeline_.spread(least, most), [=, this] {
+  timeline_.after(random_.spread(least, most), [=, this] {
     const Runtime::Task again = [=, this] { repeat(chore, least, most); };
     if (!is_working_) return again();
     (this->*chore)(again);
@@ -66,13 +66,12 @@ void Studio::witness(const Exchange& exchange, Time placed) {
 
 void Studio::remove_something(const Runtime::Task& then) {
   if (holdings.empty()) return then();
-  Random& random = timeline_.random();
-  const auto [name, holding] = *std::next(holdings.begin(), random.below(holdings.size()));
+  const auto [name, holding] = *std::next(holdings.begin(), random_.below(holdings.size()));
   pb::ApiRequest request;
-  if (random.chance(0.15f)) {
+  if (random_.chance(0.15f)) {
     request.mutable_tidy();
   } else {
-    const bool with_its_job = random.chance(0.8f);
+    const bool with_its_job = random_.chance(0.8f);
     request.mutable_remove()->set_scene(audit_.order_of(name).scene.index->id().hex());
     request.mutable_remove()->set_name(name);
     if (with_its_job) request.mutable_remove()->add_jobs(holding.job);
@@ -99,12 +98,11 @@ void Studio::rotate_backups(const Runtime::Task& then) {
   persist(request, timeline_.now() + 30s, [this, then](const pb::ApiResponse& listing) {
     check_refusals(listing);
     if (!is_working_) return then();
-    Random& random = timeline_.random();
-    if (listing.backups_size() <= static_cast<int>(random.below(3))) {
+    if (listing.backups_size() <= static_cast<int>(random_.below(3))) {
       back_up(then);
       return;
     }
-    const std::string name = listing.backups(random.below(listing.backups_size())).backup();
+    const std::string name = listing.backups(random_.below(listing.backups_size())).backup();
     if (!is_replaced) {
       audit_.rehearse(name);
       audit_.backups.at(name).may_be_removed = true;
@@ -128,7 +126,7 @@ std::string Studio::back_up(const Runtime::Task& then) {
     then();
   };
   persist(Site::backup_change(pb::BackupChange::MAKE, name),
-          timeline_.now() + timeline_.spread(8s, 2min), hear);
+          timeline_.now() + random_.spread(8s, 2min), hear);
   return name;
 }
 

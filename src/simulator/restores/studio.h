@@ -39,6 +39,7 @@ class Studio {
   void persist(const pb::ApiRequest& request, Time until, const Answer& answer);
 
   Timeline& timeline_;
+  RandomStream random_ = timeline_.story_stream("studio");
   Audit& audit_;
   const Duration keep_images_;
   Client client_;
