@@ -44,7 +44,9 @@ std::string Artist::describe() const {
 
 void Artist::begin() {
   const Shot& shot = order_.shot;
-  timeline_.log("artist", "{} orders {} pixels of {} samples and {} bounces{}", order_.key, shot.window().area(), shot.samples, shot.bounces, shot.materials.empty() ? "" : ", with subsurface walks");
+  timeline_.log("artist", "{} orders {} pixels of {} samples and {} bounces{}", order_.key,
+                shot.window().area(), shot.samples, shot.bounces,
+                shot.materials.empty() ? "" : ", with subsurface walks");
   step();
   look_on();
 }

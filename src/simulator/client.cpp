@@ -3,7 +3,7 @@
 namespace ferry::simulator {
 namespace {
 
-constexpr Duration kPatience = 12s;
+constexpr Duration kClientPatience = 12s;
 // The time within which Coordinator::handle promises an answer, with a margin for a slow clock.
 constexpr Duration kAnswerLimit = 34s;
 
@@ -31,11 +31,19 @@ void Client::switch_coordinator() {
   coordinator_ = random_.one_of(coordinators);
 }
 
+// Follows a standby's hint, as a real client does. A simulated coordinator's URL is its name.
+void Client::seek_the_leader(const std::string& url) {
+  const std::vector<Machine*> coordinators = farm_.remaining(Machine::Role::kCoordinator);
+  const auto leader = std::ranges::find(coordinators, url, &Machine::name);
+  if (leader == coordinators.end()) return switch_coordinator();
+  turn_to(**leader);
+}
+
 void Client::ask(Order* order, pb::ApiRequest request, Listener listener) {
   if (coordinator_ == nullptr) switch_coordinator();
   const auto call = std::make_shared<Call>(
       Call{{order, timeline_.now(), std::move(request)}, std::move(listener)});
-  timeline_.after(random_.between(kPatience / 2, kPatience),
+  timeline_.after(random_.between(kClientPatience / 2, kClientPatience),
                   [this, call] { finish(*call, no_answer()); });
   timeline_.after(random_.spread(100us, 4ms), [this, &machine = *coordinator_, call] {
     if (machine.running) {
@@ -69,7 +77,8 @@ void Client::finish(Call& call, pb::ApiResponse response) {
   Exchange& exchange = call.exchange;
   exchange.response = std::move(response);
   timeline_.add_to_trace(hash_text(exchange.response.SerializeAsString()));
-  if (exchange.response.status() == pb::ApiResponse::UNAVAILABLE) switch_coordinator();
+  if (exchange.response.status() == pb::ApiResponse::UNAVAILABLE)
+    seek_the_leader(exchange.response.leader_url());
   witness_(exchange);
   std::exchange(call.listener, nullptr)(exchange);
 }

@@ -23,6 +23,7 @@ class Client {
  private:
   struct Call;
 
+  void seek_the_leader(const std::string& url);
   void hand_over(Machine& machine, const std::shared_ptr<Call>& call);
   void finish(Call& call, pb::ApiResponse response);
 

@@ -406,6 +406,8 @@ void Nemesis::rewind_etcd(Task meanwhile) {
 void Nemesis::lose_at_most_one(Machine& worker) {
   if (has_lost_one_ || worker.gone || scenario_.workers < 2 || !random_.chance(0.5f)) return;
   has_lost_one_ = true;
+  const auto is_blob = [](const auto& file) { return file.first.starts_with("blobs/"); };
+  sightings_.note(Sighting::kLossInARewind, std::ranges::any_of(worker.disk.files(), is_blob));
   lose_worker(worker);
 }
 

@@ -98,7 +98,7 @@ TEST(Simulation, TakesBackWhatEtcdForgets) {
 TEST(Simulation, NoCountFallsIfAWorkerIsLostAsEtcdGoesBackInTime) {
   for (const uint64_t seed : {121001098, 121001119})
     expect_promises_kept({.seed = seed, .faults = "rewind-and-loss"}, 1, {kTakeover});
-  expect_promises_kept({.faults = "rewind-and-loss"}, 30, {kTakeover, kShortOfCopies});
+  expect_promises_kept({.faults = "rewind-and-loss"}, 30, {kTakeover, kLossInARewind});
 }
 
 TEST(Simulation, SharesTheFarmBesideAFlood) {

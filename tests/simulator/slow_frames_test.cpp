@@ -57,27 +57,40 @@ class SlowFrames : protected CalmWorld {
     return 1ms * static_cast<int64_t>(1000 * (job.ended_at() - job.submitted_at()));
   }
 
- private:
   std::string new_key(std::string_view artist) const {
     return fmt::format("{}/{}", artist, orders_.size());
   }
 
+ private:
   Random random_{1};
 };
 
-class LongPathsBesideAFlood : SlowFrames {
- public:
-  explicit LongPathsBesideAFlood(uint64_t timing)
-      : SlowFrames(farm_of(3, 600ms), kThreads, timing) {}
-
-  std::string play();
-
- private:
+// Ann floods three workers with frames, while Bob orders small ones in turn.
+class BesideAFlood : protected SlowFrames {
+ protected:
   static constexpr uint32_t kThreads = 3;
 
-  static bool has_long_paths(const Shot& shot) {
-    return shot.samples > 16 && shot.bounces > 5 && !shot.materials.empty();
+  BesideAFlood(const Scenario& chosen, uint64_t timing) : SlowFrames(chosen, kThreads, timing) {}
+
+  // The bound is that of the simulator's own check of the shares.
+  std::string compare_shares(const std::function<Order&()>& next_of_bobs) {
+    for (int flood = 0; flood < 20; ++flood) place(draw("ann", scene_, 12, 8, is_plain));
+    constexpr double kMostAhead = 2 * FairShare::kHorizon;
+    for (int frames = 0; frames < 8; ++frames) {
+      Order& small = next_of_bobs();
+      const Artist& bob = place(small);
+      EXPECT_TRUE(run_until([&] { return bob.is_satisfied(); }, 10min));
+      EXPECT_EQ(info(small).state(), pb::JobInfo::DONE);
+      const double ahead = work_had_by("ann") - 2 * work_had_by("bob");
+      if (ahead > kMostAhead)
+        return fmt::format("the flood had {:.0f} s of the farm too much", ahead);
+    }
+    return {};
   }
+
+  const ToyScene& scene_ = toy_scenes().front();
+
+ private:
   // In seconds of the whole farm.
   double work_had_by(std::string_view artist) {
     uint64_t microseconds = 0;
@@ -89,25 +102,45 @@ class LongPathsBesideAFlood : SlowFrames {
   }
 };
 
-// The bound is that of the simulator's own check of the shares.
-std::string LongPathsBesideAFlood::play() {
-  const ToyScene& scene = toy_scenes().front();
-  for (int flood = 0; flood < 20; ++flood) place(draw("ann", scene, 12, 8, is_plain));
-  constexpr double kMostAhead = 2 * FairShare::kHorizon;
-  double ahead = 0;
-  for (int frames = 0; frames < 8 && ahead <= kMostAhead; ++frames) {
-    Order& small = draw("bob", scene, 1, 1, has_long_paths);
-    const Artist& bob = place(small);
-    EXPECT_TRUE(run_until([&] { return bob.is_satisfied(); }, 10min));
-    EXPECT_EQ(info(small).state(), pb::JobInfo::DONE);
-    ahead = work_had_by("ann") - 2 * work_had_by("bob");
+struct LongPathsBesideAFlood : BesideAFlood {
+  explicit LongPathsBesideAFlood(uint64_t timing) : BesideAFlood(farm_of(3, 600ms), timing) {}
+
+  static bool has_long_paths(const Shot& shot) {
+    return shot.samples > 16 && shot.bounces > 5 && !shot.materials.empty();
   }
-  return ahead <= kMostAhead ? ""
-                             : fmt::format("the flood had {:.0f} s of the farm too much", ahead);
-}
+  std::string play() {
+    return compare_shares([this]() -> Order& { return draw("bob", scene_, 1, 1, has_long_paths); });
+  }
+};
 
 TEST(LongPathsBesideAFlood, GetTheirArtistsShare) {
   testing::known_bug<LongPathsBesideAFlood>("resting-job-loses-its-share");
+}
+
+// The mattes make a tile's sums so large that a small worker has room for few open units.
+struct FewTilesBesideAFlood : BesideAFlood {
+  explicit FewTilesBesideAFlood(uint64_t timing) : BesideAFlood(chosen(), timing) {}
+
+  static Scenario chosen() {
+    Scenario small = farm_of(3, 150ms);
+    small.memory = 8 * kMegabyte;
+    return small;
+  }
+  std::string play() {
+    return compare_shares([this]() -> Order& {
+      BlobShelf no_images;
+      Shot shot = fixed_shot(2 * orders_.size(), no_images);
+      shot.crop = PixelRect{8, 4, 263, 10};
+      shot.samples = 11;
+      shot.clamp = 0.02;
+      shot.aovs.depth = shot.aovs.cryptomatte = true;
+      return orders_.emplace_back(new_key("bob"), scene_, shot);
+    });
+  }
+};
+
+TEST(FewTilesBesideAFlood, GetTheirArtistsShare) {
+  testing::known_bug<FewTilesBesideAFlood>("resting-job-loses-its-share");
 }
 
 class TinyWorkers : SlowFrames {

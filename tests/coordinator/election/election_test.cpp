@@ -54,6 +54,17 @@ TEST_F(ElectionTest, ALeaderWhoseMachineLosesPowerIsReplacedWithinTwoSeconds) {
   EXPECT_TRUE(standby->leads());
 }
 
+TEST_F(ElectionTest, AStandbyProbesASilentLeaderOnTheTickThatIsDue) {
+  run_for(50ms);  // Halfway between two ticks.
+  leader.election.write({{"key", "last"}}, [] {});
+  ASSERT_TRUE(timeline.run_until([&] { return stored("key") == "last"; }, 1s, 1ms));
+  leader.process.pause();
+  network.powered_off.insert("leader");
+  // It sees the write within a tick of 100 ms, and then needs a few trips to etcd.
+  run_for(100ms + kProbeAfter + Transport::kProbeTime + 20ms);
+  EXPECT_TRUE(standby->leads());
+}
+
 TEST_F(ElectionTest, AStandbyThatCannotReachAWorkingLeaderLeavesItAlone) {
   cut("standby", "leader");
   run_for(20s);
