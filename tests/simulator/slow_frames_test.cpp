@@ -117,12 +117,12 @@ TEST(LongPathsBesideAFlood, GetTheirArtistsShare) {
   testing::known_bug<LongPathsBesideAFlood>("resting-job-loses-its-share");
 }
 
-// The mattes make a tile's sums so large that a small worker has room for few open units.
+// The paths are short, but a frame of one tile has too few under way to fill the threads.
 struct FewTilesBesideAFlood : BesideAFlood {
   explicit FewTilesBesideAFlood(uint64_t timing) : BesideAFlood(chosen(), timing) {}
 
   static Scenario chosen() {
-    Scenario small = farm_of(3, 150ms);
+    Scenario small = farm_of(3, 600ms);
     small.memory = 8 * kMegabyte;
     return small;
   }
@@ -130,7 +130,7 @@ struct FewTilesBesideAFlood : BesideAFlood {
     return compare_shares([this]() -> Order& {
       BlobShelf no_images;
       Shot shot = fixed_shot(2 * orders_.size(), no_images);
-      shot.crop = PixelRect{8, 4, 263, 10};
+      shot.crop = PixelRect{8, 4, 8 + kTileSide, 10};
       shot.samples = 11;
       shot.clamp = 0.02;
       shot.aovs.depth = shot.aovs.cryptomatte = true;
