@@ -16,8 +16,8 @@ The flood gets what it leaves, and the check allows only twice as much. The floo
 It needs no fault. A frame of one tile with subsurface walks took 12 s on three idle workers, of which it filled under a third. Beside a flood it took 31 s, and the flood had six times its thread time.
 Each of its rays waits, at every hop, for the turns that are under way. Holding threads idle for it would mend the shares, at the cost of every other job, and has not been tried.
 
-**Test.** `simulator.LongPathsBesideAFlood.GetTheirArtistsShare`, which is marked as expected to fail. `simulator.Simulation.SharesTheFarmBesideAFlood` had seeds 1 to 8.
-Other fixes changed what seed 2 draws, and it now ends with this message: a job of 1,530 pixels, which did not rest, gained a tenth of its samples in 55 s. It was not traced further.
-That seed is now `SharesTheFarmWithAFrameOfFewTilesBesideAFlood`, which is marked as expected to fail, and the test has seed 9 beside its other seven.
+**Test.** `simulator.LongPathsBesideAFlood.GetTheirArtistsShare` and `simulator.FewTilesBesideAFlood.GetTheirArtistsShare`, which are marked as expected to fail.
+The second stands for seed 2 of `simulator.Simulation.SharesTheFarmBesideAFlood`, which ended with this message at 98a71f27. That seed's job had eight tiles and only three bounces, did not rest, and gained a tenth of its samples in 55 s.
+The script has the same shot with one tile, so long paths are not needed. Seed 2 is back in its test, where it must keep every promise.
 
 **Cost.** A job that is starved gets half of the time, and not three quarters.

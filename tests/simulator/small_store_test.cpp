@@ -1,3 +1,4 @@
+#include "protocol/stored/store_keys.h"
 #include "simulator/calm_farm.h"
 
 namespace ferry::simulator {
@@ -42,7 +43,12 @@ TEST_F(SmallStore, EmptyWorkersDoNotRepeatTheReadsThatItIsStillServing) {
   run_for(2s);
   bucket_.service_time = kServiceTime;
   const Duration least = kServiceTime * scene.blobs.all().size();
+  bucket_.bytes_got.clear();
   EXPECT_TRUE(finishes(order(scene), least * 3 / 2 + 10s));
+  const auto is_read_again = [&](const auto& got) {
+    return StoreKeys::part_at(got.first) && got.second > bucket_.objects().at(got.first).size();
+  };
+  EXPECT_LT(std::ranges::count_if(bucket_.bytes_got, is_read_again), kWorkers / 2);
   EXPECT_LT(seconds(bucket_.longest_wait), 10);
 }
 
