@@ -26,8 +26,8 @@ void expect_promises_kept(Variation variation, uint64_t seeds,
 
 using enum Sighting;
 
-// A test that names a large seed keeps the farm and the kinds of fault with which a bug once showed.
-// It does not replay that bug, which has a unit test or a scripted test of its own.
+// A test that names a large seed keeps the farm and the kinds of fault with which a bug once
+// showed. It does not replay that bug, which has a unit test or a scripted test of its own.
 
 TEST(Simulation, RendersWholeFramesWithoutFaults) {
   expect_promises_kept({.faults = "none"}, 30,
