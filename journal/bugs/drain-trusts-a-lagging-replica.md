@@ -8,7 +8,7 @@
 
 **Cause.** [The earlier fix](drain-trusts-a-store-that-came-back-older.md) sees only a store that has gone back past a probe, and probes are 10 s apart.
 
-**Fix.** A drain has the store listed, and relies on it only once that listing has ended, the worker's blobs have been counted again, and the jobs have had a second to take it in. Treating each drain as an outage was the other option, but that would copy textures for nothing, and refuse a second drain for want of memory. A SIGTERM [still trusts the last listing](notice-trusts-a-lagging-replica.md). A new leader that takes over a drain [waits for its first](drain-across-an-election-trusts-a-replica.md).
+**Fix.** A drain has the store listed, and relies on it only once that listing has ended, the worker's blobs have been counted again, and the jobs have had a second to take it in. Treating each drain as an outage was the other option, but that would copy textures for nothing, and refuse a second drain for want of memory. A new leader that takes over a drain [waits for its first](drain-across-an-election-trusts-a-replica.md). The listing has since been replaced by [a search for just what the worker leaves](notice-trusts-a-lagging-replica.md), which serves a SIGTERM too.
 
 **Test.** `simulator.StoredMeansStored.ADrainDoesNotRelyOnWhatAFailoverHasLost`.
 

@@ -1,13 +1,31 @@
-# A worker that is sent SIGTERM trusts a store that has failed over to a replica a few seconds behind
+# A worker that was sent SIGTERM trusted a store that had failed over to a replica a few seconds behind
 
-**Status:** open. **Kind:** lost data. **Reproductions:** the test below.
+**Status:** fixed. **Kind:** lost data. **Reproductions:** the tests below.
 
 **How it showed.** In the simulator, the store lost an image but kept the latest probe. Three of four workers got notice, were let go, and took the last copies of some tiles.
 
 **Found by.** An independent tester of the operator's tools, while mending [the same in drains](drain-trusts-a-lagging-replica.md).
 
-**Cause.** A handover relies on the last listing, which may be an hour old.
+**Cause.** A handover relied on the last listing, which may be an hour old.
 
-**Fix.** None is in. Having each notice wait for a listing, as a drain does, made the test pass. But nothing shows such a failover, so every SIGTERM on every farm with a store would list it and wait a second more, and a listing that outlasts the notice would protect nothing. A whole fix hands over the last copies without regard to the store, or looks for just those.
+**Fix.** A worker that is leaving relies on the store's copy only if the leader has seen it there since the worker began to leave. The leader looks for just the blobs and images that would otherwise be short of copies (`coordinator/drain/last_copy_search.h`).
+It uses the code that looks for a push's blobs, and the code that lists an open job's packs. What is missing is stored again and handed over by the usual repairs.
 
-**Test.** `simulator.LaggingReplica.WorkersWithNoticeDoNotRelyOnIt`, which is marked as expected to fail.
+| Option | For | Against |
+|---|---|---|
+| Wait for a whole listing, as drains did | It is the least code | Every SIGTERM lists the whole store, and a listing that outlasts the notice protects nothing |
+| Hand over every last copy without regard to the store | It needs no call to the store | The disks are caches, so a farm that shrinks would copy them all onto the few that stay, and each worker would take its whole notice |
+| **Look for just the last copies, and hand them over too if that takes 3 s** | The cost follows what the worker leaves, and a slow store is no risk | It needs both mechanisms |
+
+Drains now go by the same rule. So their own listing, the second that they waited after it, and their special case for a new leader are gone.
+
+When all the workers are stopped together, none can inherit, and they used to go at once. They now wait for the same search, and put back what is missing, as long as the store works. They do not wait for unfinished tiles.
+
+A store that loses an object after the search has found it is not noticed until the next listing, as with any object that no worker has.
+
+**Test.** `simulator.LaggingReplica.WorkersWithNoticeDoNotRelyOnIt`, which was an expected failure, and `simulator.NoticeWithAStore.*`. Four of those were seen to fail when the last listing was trusted.
+`system.notice_with_a_store.LostObjects` does the same with real processes.
+
+**Cost.** A worker that has last copies, or tiles of an open job, waits for a few listings. A stop of all the workers takes about a second more.
+
+**Attempts to break it.** None yet by anyone but its author.

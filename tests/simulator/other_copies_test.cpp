@@ -1,5 +1,4 @@
 #include "simulator/stored_farm.h"
-#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -37,8 +36,7 @@ TEST_F(LaggingReplica, WorkersWithNoticeDoNotRelyOnIt) {
     machine.running->process.run([&machine, go] { machine.running->worker->hand_over(go); });
   }
   ASSERT_TRUE(run_until([&] { return farm_.remaining(Machine::Role::kWorker).size() == 1; }, 25s));
-  testing::known_bug("notice-trusts-a-lagging-replica", image_survives(),
-                     "tiles went with the workers that had notice");
+  EXPECT_TRUE(image_survives());
 }
 
 // The coordinators reach a copy of the store that has all the farm's data, and the workers do not.

@@ -16,6 +16,7 @@ struct BlobCopier::Round {
   std::map<WorkerNumber, std::shared_ptr<Count>> counts;
   std::map<WorkerNumber, size_t> relying;
   std::vector<BlobId> wanting;
+  std::vector<BlobId> unseen;
 };
 
 WorkerNumber BlobCopier::outcast_with(const BlobId& id) const {
@@ -112,12 +113,12 @@ void BlobCopier::review(bool strays_are_needed) {
   const Instant now = context_.runtime.now();
   std::erase_if(unmended_, [&](const pb::BlobRef& blob) { return mend(blob, Need::kRepair); });
   std::erase_if(counts_, [&](const auto& entry) {
-    return membership_.standing(entry.first) != Standing::kLeaving ||
-           membership_[entry.first].record.session() != entry.second->session;
+    return !membership_.is_departing(entry.first) ||
+           membership_[entry.first].departure != entry.second->departure;
   });
-  for (const WorkerNumber worker : membership_.leaving()) {
+  for (const WorkerNumber worker : membership_.departing()) {
     if (!counts_.contains(worker))
-      counts_[worker] = std::make_shared<Count>(Count{membership_[worker].record.session()});
+      counts_[worker] = std::make_shared<Count>(Count{membership_[worker].departure});
   }
   // Such a worker may be about to gain a copy that the directory does not list yet.
   for (const auto& entry : transfers_) counts_.erase(entry.second.to);
@@ -153,6 +154,18 @@ void BlobCopier::review(bool strays_are_needed) {
       offers_withdrawn_at_ == membership_.revision() ? Offers::kKeep : Offers::kWithdraw);
 }
 
+// A worker that is released has no heir but the store, and waits only for what belongs there.
+bool BlobCopier::relies_on(WorkerNumber worker, const BlobId& id, bool strays_are_needed) const {
+  const StoreCatalog& store = context_.store;
+  const Member& leaver = membership_[worker];
+  if (store.keeps_safe(id) && !store.is_unseen_since(id, leaver.departure)) return false;
+  if (leaver.is_released)
+    return (store.find(id) || store.arriving.contains(id)) && context_.holds.is_needed(id);
+  return directory_.count_copies(id) < membership_.copies_to_leave(worker) &&
+         (context_.holds.is_needed(id) ||
+          (strays_are_needed && context_.holds.is_kept_as_a_stray(id)));
+}
+
 void BlobCopier::visit(Round& round, const BlobId& id,
                        std::span<const BlobTable::Copy> copies) const {
   // Most of a leaver's blobs are in regions, which the plans move.
@@ -164,22 +177,21 @@ void BlobCopier::visit(Round& round, const BlobId& id,
   wants_a_copy |= !membership_.spared(Chore::kStore).empty() && !context_.store.has(id) &&
                   membership_.are_all_spared(directory_.holders(id), Chore::kStore) &&
                   context_.holds.is_needed(id);
+  bool is_unseen = false;
   for (const BlobTable::Copy& copy : copies) {
     if (round.counts.contains(copy.worker)) {
-      if (directory_.count_copies(id) >= membership_.copies_to_leave(copy.worker) ||
-          context_.store.keeps_safe(id))
-        continue;
-      if (!context_.holds.is_needed(id) &&
-          !(round.strays_are_needed && context_.holds.is_kept_as_a_stray(id)))
-        continue;
+      if (!relies_on(copy.worker, id, round.strays_are_needed)) continue;
       ++round.relying[copy.worker];
-      wants_a_copy |= is_overdue;
+      const Member& leaver = membership_[copy.worker];
+      is_unseen |= context_.store.is_unseen_since(id, leaver.departure);
+      wants_a_copy |= is_overdue && !context_.store.keeps_safe(id) && !leaver.is_released;
     } else if (!membership_.is_up(copy.worker) && std::ranges::count(outcasts_, copy.worker) > 0) {
       wants_a_copy |= directory_.holders(id).empty() && context_.holds.is_needed(id) &&
                       !context_.store.keeps_safe(id);
     }
   }
   if (wants_a_copy) round.wanting.push_back(id);
+  if (is_unseen) round.unseen.push_back(id);
 }
 
 // Only its holders know a blob's size. The choice is random, so that blobs that cannot be read do
@@ -187,6 +199,7 @@ void BlobCopier::visit(Round& round, const BlobId& id,
 void BlobCopier::finish(Round& round) {
   next_round_ = context_.runtime.now() + kCostlyPeriod / 2;
   for (const auto& [worker, count] : round.counts) count->blobs = round.relying[worker];
+  unseen_ = std::move(round.unseen);
   std::map<WorkerNumber, std::vector<BlobId>> questions;
   std::vector<BlobId>& ids = round.wanting;
   for (size_t asked = 0; asked < kBlobsARound && !ids.empty(); ++asked, ids.pop_back()) {

@@ -25,10 +25,11 @@ class BlobCopier {
   // Call it once a tick. It mends the needed blobs of leaving workers and outcasts. Strays count as
   // needed if they may be those of a scene of another version.
   void review(bool strays_are_needed);
-  // How many needed blobs a leaving worker has that would be short of copies without it. It returns
-  // nothing until they have been counted.
+  // How many needed blobs a departing worker has that would be short of copies without it. It
+  // returns nothing until they have been counted.
   std::optional<size_t> count_relying_on(WorkerNumber worker) const;
-  void count_again(WorkerNumber worker) { counts_.erase(worker); }
+  // Returns those of them that the store is believed to have, but has not been seen to have since.
+  std::vector<BlobId> take_unseen() { return std::exchange(unseen_, {}); }
 
  private:
   struct Transfer {
@@ -38,7 +39,7 @@ class BlobCopier {
     DiskLedger::Promise room;
   };
   struct Count {
-    uint32_t session;
+    uint64_t departure;  // As in Member.
     std::optional<size_t> blobs;
   };
   struct Round;
@@ -47,6 +48,7 @@ class BlobCopier {
   void carry(const pb::BlobRef& blob, WorkerNumber from, WorkerNumber to, const TransferDone& done);
   void restore(const pb::BlobRef& blob, const Archive& archive, WorkerNumber to,
                const TransferDone& done);
+  bool relies_on(WorkerNumber worker, const BlobId& id, bool strays_are_needed) const;
   void visit(Round& round, const BlobId& id, std::span<const BlobTable::Copy> copies) const;
   void finish(Round& round);
 
@@ -58,9 +60,10 @@ class BlobCopier {
   std::set<WorkerNumber> carrying_from_;  // kNoWorker stands for an archive.
 
   std::vector<WorkerNumber> outcasts_;
-  std::map<WorkerNumber, std::shared_ptr<Count>> counts_;  // For each leaving worker.
+  std::map<WorkerNumber, std::shared_ptr<Count>> counts_;  // For each departing worker.
   std::vector<pb::BlobRef> unmended_;                      // Some of what the last round found.
-  uint64_t offers_withdrawn_at_ = 0;                       // The membership's revision then.
+  std::vector<BlobId> unseen_;
+  uint64_t offers_withdrawn_at_ = 0;  // The membership's revision then.
   Instant next_round_;
   Instant last_without_blobs_;  // When no blob last relied on a leaving worker.
   Lifetime lifetime_;

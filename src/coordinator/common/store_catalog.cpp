@@ -24,6 +24,11 @@ std::optional<bool> StoreCatalog::has_image(JobId job, uint32_t tiles) const {
   return are_images_listed() ? std::optional(false) : std::nullopt;
 }
 
+bool StoreCatalog::has_seen_image_since(JobId job, Look look) const {
+  const auto entry = entries_.find(image_id(job));
+  return entry != entries_.end() && entry->second.seen >= look;
+}
+
 void StoreCatalog::want(const BlobId& id) {
   if (!is_listed()) return;
   if (runtime_.now() - last_want_ >= kRepairDelay) last_headway_ = runtime_.now();

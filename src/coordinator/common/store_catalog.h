@@ -44,11 +44,9 @@ class StoreCatalog {
   bool are_images_listed() const { return images_listed_ > 0; }
   // A store may come back from an outage with older contents, as from a replica.
   void note_outage() { last_outage_ = begin_look(); }
-  bool is_unseen_since_an_outage() const { return !is_listed_since(last_outage_); }
-  // Has it listed at once, though nothing seems to be missing.
-  Look demand_a_listing() { return last_demand_ = begin_look(); }
-  bool is_owed_a_listing() const { return !is_listed_since(max(last_outage_, last_demand_)); }
-  bool is_listed_since(Look look) const { return min(blobs_listed_, images_listed_) >= look; }
+  bool is_unseen_since_an_outage() const {
+    return min(blobs_listed_, images_listed_) < last_outage_;
+  }
   // Whether it has a copy that is in no doubt, and that the last listing did not lack.
   bool has(const BlobId& id) const;
   // Whether the workers may do without their copies.
@@ -61,6 +59,8 @@ class StoreCatalog {
   std::optional<StoredBlob> find(const BlobId& id) const;
   // Whether it has every tile of the job's image. Returns nothing until that is known.
   std::optional<bool> has_image(JobId job, uint32_t tiles) const;
+  // Whether what it says of the job's image was learnt since that look began.
+  bool has_seen_image_since(JobId job, Look look) const;
   // Rises whenever `has` may have ceased to be true of a blob that is not garbage.
   uint64_t losses() const { return losses_; }
 
@@ -103,7 +103,8 @@ class StoreCatalog {
   std::set<BlobId> wanted;
   // Whether the leader cannot see what it has. It may be gone for good, so it is no safe copy.
   bool is_out_of_reach = false;
-  std::map<BlobId, uint64_t> arriving;  // The generations that workers have been told to put.
+  bool is_too_slow_for_notices = false;  // That puts it out of reach too. See LastCopySearch.
+  std::map<BlobId, uint64_t> arriving;   // The generations that workers have been told to put.
   bool wants_a_listing = false;
   Instant last_page;           // When a listing last got on.
   bool is_backing_up = false;  // Nothing is collected meanwhile.
@@ -127,7 +128,6 @@ class StoreCatalog {
   Look blobs_listed_ = 0;
   Look images_listed_ = 0;
   Look last_outage_ = 0;
-  Look last_demand_ = 0;
   Instant last_want_;
   Instant last_headway_ = runtime_.now();
 };

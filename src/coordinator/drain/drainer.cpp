@@ -32,10 +32,7 @@ void Drainer::apply(const pb::WorkerChange& change, WorkerNumber worker) {
   }
   if (forgets && membership_.seems_to_run(worker))
     throw RefusedForNow("{} is running; drain it and stop it first", record.name());
-  if (drains && !record.draining() && membership_.is_up(worker)) {
-    check_can_drain(worker);
-    if (context_.farm.store_is_marked()) looks_[worker] = {context_.store.demand_a_listing()};
-  }
+  if (drains && !record.draining() && membership_.is_up(worker)) check_can_drain(worker);
   if (forgets) {
     membership_.forget(worker);
   } else {
@@ -104,40 +101,21 @@ void Drainer::review() {
     const HeldScene& scene = entry.second;
     return !scene.is_readable() && (!scene.record().removed() || scene.is_pinned());
   }));
+  search_.review();
   const Instant now = context_.runtime.now();
   if (membership_revision_ == membership_.revision() && now - last_review_ < kUpkeepPeriod) return;
   membership_revision_ = membership_.revision();
   last_review_ = now;
   const auto drains = [&](WorkerNumber one) { return membership_[one].is_unwanted(); };
   membership_.set_needs_the_draining(job_that_needs(drains) != nullptr);
-  review_looks();
-  for (const WorkerNumber worker : membership_.leaving())
-    membership_.set_needed_for(worker, need_for(worker));
+  const std::vector<WorkerNumber> departing = membership_.departing();
+  search_.choose_images(departing);
+  for (const WorkerNumber worker : departing) membership_.set_needed_for(worker, need_for(worker));
   if (membership_.are_blobs_being_handed_over() &&
       std::ranges::none_of(membership_.leaving(),
                            std::bind_front(&Drainer::hands_over_blobs, this)))
     membership_.note_blobs_handed_over();
   forget_one_of_the_dead();
-}
-
-void Drainer::review_looks() {
-  // An earlier leader's drain waits for this one's first listing.
-  constexpr StoreCatalog::Look kAny = 1;
-  if (context_.farm.store_is_marked() && !context_.store.is_listed_since(kAny)) {
-    for (const auto& [name, worker] : membership_.known()) {
-      if (membership_[worker].record.draining()) looks_.try_emplace(worker, StoreLook{kAny});
-    }
-  }
-  for (auto& [worker, look] : looks_) {
-    if (look.ended_at || !context_.store.is_listed_since(look.look)) continue;
-    look.ended_at = last_review_;
-    blobs_.count_again(worker);
-  }
-  std::erase_if(looks_, [&](const auto& entry) {
-    const std::optional<Instant>& ended_at = entry.second.ended_at;
-    return !membership_[entry.first].record.draining() ||
-           (ended_at && last_review_ - *ended_at >= kReportDelay);
-  });
 }
 
 bool Drainer::hands_over_blobs(WorkerNumber worker) const {
@@ -175,18 +153,20 @@ std::string Drainer::need_for(WorkerNumber worker) {
     return "it has yet to say what it has";
   size_t regions = 0;
   size_t tiles = 0;
-  for (const auto& entry : library_.scenes()) regions += entry.second.count_relying_on(worker);
+  // A worker that is released has no heir for its regions or records.
+  const bool has_an_heir = !membership_.is_up(worker) || !membership_[worker].is_released;
+  for (const auto& entry : library_.scenes())
+    regions += has_an_heir ? entry.second.count_relying_on(worker) : 0;
   for (const auto& entry : board_.jobs()) tiles += entry.second.image().count_relying_on(worker);
   if (regions + tiles > 0)
     return fmt::format("{} regions and {} tiles are still to be copied", regions, tiles);
 
   if (!membership_.is_up(worker))
     return board_.shots().awaits(worker) ? "it may have a lost blob" : "";
-  if (records_.relies_on(worker))
+  if (has_an_heir && records_.relies_on(worker))
     return "its copies of the farm's records are still to be handed over";
   if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";
-  if (looks_.contains(worker) && !context_.store.is_out_of_reach && !membership_[worker].has_notice)
-    return "the store is being listed";
+  if (!has_an_heir && !context_.store.is_listed()) return "the store is being listed";
   // Reports leave out the jobs' shots and the blobs of incomplete regions.
   const std::optional<size_t> blobs = blobs_.count_relying_on(worker);
   if (!blobs) return "its copies are being counted";

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "coordinator/board/job_board.h"
+#include "coordinator/drain/last_copy_search.h"
 #include "coordinator/recall/record_copier.h"
 
 namespace ferry {
@@ -26,17 +26,9 @@ class Drainer {
   void review();
 
  private:
-  // The store may have lost something unnoticed, as in a failover to a replica that lags. So a
-  // drain relies on it only after a listing of its own, and once the jobs have taken that in.
-  struct StoreLook {
-    StoreCatalog::Look look = 0;
-    std::optional<Instant> ended_at;
-  };
-
   void apply(const pb::WorkerChange& change, WorkerNumber worker);
   void check_can_drain(WorkerNumber worker) const;
   const Job* job_that_needs(const std::function<bool(WorkerNumber)>& goes) const;
-  void review_looks();
   std::string need_for(WorkerNumber worker);
   bool hands_over_blobs(WorkerNumber worker) const;
   void forget_one_of_the_dead();
@@ -47,7 +39,7 @@ class Drainer {
   const RecordCopier& records_;
   SceneLibrary& library_;
   JobBoard& board_;
-  std::map<WorkerNumber, StoreLook> looks_;
+  LastCopySearch search_{context_, membership_, blobs_, board_};
   uint64_t membership_revision_ = 0;
   Instant last_review_;
   WorkerNumber last_considered_ = 0;  // For being forgotten.

@@ -9,21 +9,22 @@ StoredImage::StoredImage(LeaderContext& context, JobId job, uint32_t tiles, bool
       on_change_(std::move(on_change)),
       is_presumed_whole_(was_whole),
       packs_by_tile_(tiles) {
-  begin_listing();
+  list_again();
 }
 
 void StoredImage::review(bool should_be_whole) {
-  if (is_listing_) return;
+  if (listing_) return;
   StoreCatalog& store = context_.store;
   const auto is_lifted = [&](const std::string& key) { return !store.doubts().contains(key); };
   const bool is_due = is_whole()
                           ? store.has_image(job_, static_cast<uint32_t>(tiles_stored_)) == false
                           : should_be_whole && context_.runtime.now() - listed_at_ >= kRepairDelay;
-  if (std::erase_if(doubted_, is_lifted) > 0 || is_due) begin_listing();
+  if (std::erase_if(doubted_, is_lifted) > 0 || is_due) list_again();
 }
 
-void StoredImage::begin_listing() {
-  is_listing_ = true;
+void StoredImage::list_again() {
+  if (listing_) return;
+  listing_ = context_.store.begin_look();
   unlisted_ = packs_;
   list("");
 }
@@ -46,7 +47,8 @@ void StoredImage::list(const std::string& after) {
 }
 
 void StoredImage::end_listing() {
-  is_listing_ = is_presumed_whole_ = false;
+  listed_since_ = std::exchange(listing_, std::nullopt).value();
+  is_presumed_whole_ = false;
   listed_at_ = context_.runtime.now();
   if (!unlisted_.empty()) drop(std::exchange(unlisted_, {}));
   note_change();

@@ -19,18 +19,23 @@ class StoredImage {
   void doubt(const std::string& key);
   // Lists the packs again if what it knows may be out of date.
   void review(bool should_be_whole);
+  // Does nothing while a listing is under way.
+  void list_again();
 
   bool has(uint32_t tile) const { return is_presumed_whole_ || packs_by_tile_[tile] != nullptr; }
   bool is_whole() const { return is_presumed_whole_ || tiles_stored_ == packs_by_tile_.size(); }
   size_t count_lacking() const { return packs_by_tile_.size() - tiles_stored_; }
   bool is_listed() const { return listed_at_ != Instant{}; }
+  // Whether the tiles that it has, if any, were found by a listing that began after that look.
+  bool is_found_since(StoreCatalog::Look look) const {
+    return listed_since_ >= look || (!is_presumed_whole_ && tiles_stored_ == 0);
+  }
   bool is_out_of_reach() const { return context_.store.is_out_of_reach; }
   bool can_be_read() const { return context_.store.trouble.empty(); }
   // Returns an empty address if the tile's pack is not known.
   Address address_of(uint32_t tile) const;
 
  private:
-  void begin_listing();
   void list(const std::string& after);
   void end_listing();
   // Returns true if the pack is new, and is in no doubt.
@@ -42,7 +47,8 @@ class StoredImage {
   const JobId job_;
   const std::function<void()> on_change_;
   bool is_presumed_whole_;
-  bool is_listing_ = false;
+  std::optional<StoreCatalog::Look> listing_;  // The one that is under way.
+  StoreCatalog::Look listed_since_ = 0;        // The last that has ended.
   Instant listed_at_;
   std::set<std::string> packs_;
   std::set<std::string> unlisted_;  // Those that the listing under way has yet to show.

@@ -45,17 +45,19 @@ void KeptImage::audit() {
   findings_ = reports_.audit(job_.counts(job_.record().tiles()), membership_);
   copies_ = findings_.fewest_copies;
   if (is_stored()) findings_.has_lost_tiles = false;
-  if (is_safe_in_the_store()) findings_ = {.has_spare_copies = findings_.has_spare_copies};
   audited_at_ = counted_at_ = membership_.copies_revision();
   audited_all_reports_ = has_all_reports();
-  if (!findings_.needs_repair && (audited_all_reports_ || !findings_.has_lost_tiles))
+  if ((!findings_.needs_repair || is_safe_in_the_store()) &&
+      (audited_all_reports_ || !findings_.has_lost_tiles))
     sound_at_ = audited_at_;
 }
 
 std::optional<KeptImage::Errand> KeptImage::errand() const {
   if (!job_.has_ended()) return {};
-  if (findings_.has_leaving_tiles && may_copy_tiles()) return Errand::kHandover;
-  if (findings_.needs_repair && may_repair()) return Errand::kRepair;
+  if (findings_.needs_repair && !is_safe_in_the_store()) {
+    if (findings_.has_leaving_tiles && may_copy_tiles()) return Errand::kHandover;
+    if (may_repair()) return Errand::kRepair;
+  }
   if (findings_.has_lost_tiles && audited_all_reports_ && job_.is_done()) return Errand::kRetrace;
   if (findings_.has_spare_copies || (is_for_the_store() && !is_stored())) return Errand::kUpkeep;
   return {};
@@ -86,15 +88,41 @@ bool KeptImage::may_have_more(WorkerNumber worker) const {
          (!member.is_up() && member.unreported_below > job_number(job_.id()));
 }
 
+// It goes by the last audit, which does not count the store's copy.
+bool KeptImage::is_short_without(WorkerNumber worker) const {
+  return membership_.copies_to_leave(worker) < membership_.wanted_copies()
+             ? findings_.has_leaving_tiles
+             : findings_.needs_repair;
+}
+
+bool KeptImage::is_unseen_for(WorkerNumber worker) const {
+  if (!membership_.is_up(worker)) return false;
+  const StoreCatalog::Look departure = membership_[worker].departure;
+  if (stored_) return !stored_->is_found_since(departure);
+  return is_stored() && !context_.store.has_seen_image_since(job_.id(), departure);
+}
+
+bool KeptImage::needs_listing_for(WorkerNumber worker) const {
+  return is_unseen_for(worker) &&
+         (stored_ || membership_[worker].is_released ||
+          (is_audited() && is_short_without(worker))) &&
+         reports_.count_on(worker) > 0;
+}
+
 size_t KeptImage::count_relying_on(WorkerNumber worker) const {
+  if (!context_.store.is_out_of_reach && needs_listing_for(worker))
+    return reports_.count_on(worker);
+  // A worker that is released has no heir but the store, which takes only final tiles.
+  if (membership_.is_up(worker) && membership_[worker].is_released) {
+    const bool awaits_the_store =
+        is_for_the_store() && has_all_samples(job_.record()) && !is_stored() && !has_lost_tiles();
+    return awaits_the_store ? reports_.count_on(worker) : 0;
+  }
   if (film_ != nullptr) return film_->count_relying_on(worker, may_have_more(worker));
-  if (is_safe_in_the_store()) return 0;
-  const bool is_short = membership_.copies_to_leave(worker) < membership_.wanted_copies()
-                            ? findings_.has_leaving_tiles
-                            : findings_.needs_repair;
+  if (is_safe_in_the_store() && !is_unseen_for(worker)) return 0;
   const bool may_have_the_lost =
       findings_.has_lost_tiles && (may_have_more(worker) || !membership_.is_up(worker));
-  if (is_audited() && !is_short && !may_have_the_lost) return 0;
+  if (is_audited() && !is_short_without(worker) && !may_have_the_lost) return 0;
   return max<size_t>(reports_.count_on(worker), may_have_more(worker) ? 1 : 0);
 }
 

@@ -49,6 +49,9 @@ class KeptImage {
   bool has_lost_tiles_for_good(Duration patience) const;
   // Counts the tiles for which a worker that is leaving, or down, may still be needed.
   size_t count_relying_on(WorkerNumber worker) const;
+  // Whether a departing worker would leave tiles to the store, which has not been seen to have them
+  // since the worker began to leave. Those tiles rely on the worker until the packs are listed.
+  bool needs_listing_for(WorkerNumber worker) const;
   // Whether a drain waits for a tile that will not be traced again, and that only a failing disk
   // may have. Such a job expires as soon as it may, or that drain might never end.
   bool holds_up_a_drain() const;
@@ -75,6 +78,8 @@ class KeptImage {
   bool is_audited() const { return audited_at_ == membership_.copies_revision(); }
   bool may_repair() const;
   bool may_have_more(WorkerNumber worker) const;
+  bool is_short_without(WorkerNumber worker) const;
+  bool is_unseen_for(WorkerNumber worker) const;
   bool store_may_have_more() const;
   void note_change();
 

@@ -90,7 +90,10 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   speeds_.hear(number, heartbeat, now);
-  member.has_notice |= heartbeat.has_notice() && !member.is_drained();
+  if (heartbeat.has_notice() && !member.has_notice && !member.is_drained()) {
+    member.has_notice = true;
+    begin_departure(member);
+  }
   member.was_ever_led = heartbeat.term() != 0;
   has_survivors_ |= member.is_a_survivor();
   return &member;

@@ -58,9 +58,12 @@ struct Member {
   std::vector<uint32_t> accusers;  // The peers that it could not reach when it was quarantined.
   Instant quarantined_until;
 
-  // While the worker is leaving: why the farm still needs it, or an empty string once it is
-  // drained. It has no value until the Drainer has looked.
+  // While the worker is leaving or released: why the farm still needs it, or an empty string once
+  // it may go. It has no value until the Drainer has looked.
   std::optional<std::string> needed_for;
+  // The StoreCatalog::Look at which it began to leave. It leaves to the store only what has been
+  // seen there since.
+  uint64_t departure = 0;
 
   std::optional<pb::Peer> listing;  // Its entry in the list of live workers.
   uint64_t listing_revision = 0;    // When that entry last changed.
@@ -79,7 +82,7 @@ struct Member {
   bool keeps_crashing(Instant now) const {
     return quick_restarts >= 3 && now - last_restart < kReliefTime;
   }
-  bool may_go() const { return is_released || (needed_for && needed_for->empty()); }
+  bool may_go() const { return needed_for && needed_for->empty(); }
   bool is_drained() const { return may_go() && !has_notice && record.draining(); }
   // Whether it is to leave, as far as the farm can spare it.
   bool is_unwanted() const { return record.draining() || crawls; }

@@ -24,6 +24,18 @@ pb::Response Membership::take_roll(const pb::TakeRoll& roll) {
   return response;
 }
 
+void Membership::begin_departure(Member& member) {
+  member.needed_for.reset();
+  member.departure = context_.store.begin_look();
+}
+
+std::vector<WorkerNumber> Membership::departing() const {
+  std::vector<WorkerNumber> workers;
+  std::ranges::copy_if(up_, std::back_inserter(workers),
+                       std::bind_front(&Membership::is_departing, this));
+  return workers;
+}
+
 void Membership::set_needed_for(WorkerNumber worker, std::string need) {
   Member& member = members_[worker];
   if (member.is_drained() != need.empty() && (member.record.draining() || member.has_notice)) {
@@ -93,9 +105,13 @@ bool Membership::judge_all() {
     Standing& listed = traits_[member.record.number()].standing;
     has_changed |=
         listed != member.standing && std::max(listed, member.standing) >= Standing::kLeaving;
+    const auto before = std::pair(listed == Standing::kLeaving, member.is_released);
     listed = member.standing;
-    if (listed != Standing::kLeaving) member.needed_for.reset();
     if (detector_.seems_to_run(member)) member.is_released = member.has_notice && !farm.has_an_heir;
+    if (std::pair(listed == Standing::kLeaving, member.is_released) != before)
+      begin_departure(member);
+    if (member.is_released && !is_departing(static_cast<WorkerNumber>(member.record.number())))
+      member.needed_for = "";
   }
   return has_changed;
 }

@@ -119,6 +119,13 @@ class Membership {
   // A worker that is up, and is draining or has notice, is leaving, unless the farm cannot do
   // without it for now.
   const std::vector<WorkerNumber>& leaving() const { return leaving_; }
+  // Whether the worker waits for the Drainer's word that it may go. One that is leaving does. So
+  // does one that is released, while the store works, since that can still take what it has lost.
+  bool is_departing(WorkerNumber worker) const {
+    return standing(worker) == Standing::kLeaving ||
+           (members_[worker].is_released && is_up(worker) && store_works_);
+  }
+  std::vector<WorkerNumber> departing() const;
   // Whether the farm could do without these workers: two must remain, in two domains if it had two.
   // Those that are out of room do not count, and none is spared while a job needs its room.
   bool can_spare(const std::function<bool(WorkerNumber)>& is_spared) const;
@@ -214,6 +221,7 @@ class Membership {
 
   bool may_inherit_soon(const Member& member) const;
   bool can_spare_the_crawling() const;
+  void begin_departure(Member& member);
   bool judge_all();
   void list_by_standing();
   void list_domains();

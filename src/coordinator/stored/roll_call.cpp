@@ -18,9 +18,15 @@ bool RollCall::holds_up(uint64_t push, const std::shared_ptr<const BlobHolds::Sc
     wanted_ = asking.look = store.begin_look();
   asking.last_asked = now;
   if (ended_ >= asking.look || !store.is_listed() || !blobs) return false;
-  if (begun_ == ended_) begin(blobs);
+  if (!is_busy()) begin(blobs);
   // A store that is down must stop no frame that the workers can trace, so what is known stands.
   return store.link().trouble().empty() || now - last_headway_ < kLeastSilence;
+}
+
+void RollCall::look_for(std::vector<BlobId> ids) {
+  FERRY_ASSERT(!is_busy());
+  wanted_ = context_.store.begin_look();
+  begin(std::make_shared<const BlobHolds::SceneBlobs>(BlobHolds::SceneBlobs{std::move(ids)}));
 }
 
 void RollCall::begin(const std::shared_ptr<const BlobHolds::SceneBlobs>& blobs) {

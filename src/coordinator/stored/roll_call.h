@@ -15,6 +15,9 @@ class RollCall {
   // `blobs` is null until they are known.
   bool holds_up(uint64_t push, const std::shared_ptr<const BlobHolds::SceneBlobs>& blobs);
   void forget(uint64_t push) { pushes_.erase(push); }
+  // Looks for these blobs, which need not be a scene's. It must not be busy.
+  void look_for(std::vector<BlobId> ids);
+  bool is_busy() const { return begun_ != ended_; }
 
  private:
   // The blobs whose ids begin with one digit.

@@ -80,8 +80,9 @@ void StoreKeeper::review_trouble() {
   if (!trouble.empty() && context_.store.trouble.empty())
     context_.runtime.warn("the store is in trouble: {}", trouble);
   context_.store.trouble = std::move(trouble);
-  context_.store.is_out_of_reach =
-      context_.store.link().cannot_list() || context_.store.is_unseen_since_an_outage();
+  context_.store.is_out_of_reach = context_.store.link().cannot_list() ||
+                                   context_.store.is_unseen_since_an_outage() ||
+                                   context_.store.is_too_slow_for_notices;
 }
 
 }  // namespace ferry

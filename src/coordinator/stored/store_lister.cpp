@@ -5,7 +5,7 @@ namespace ferry {
 void StoreLister::review() {
   StoreCatalog& store = context_.store;
   Duration rest = store.wants_a_listing ? pause_ : kListingPeriod;
-  if (store.is_owed_a_listing()) rest = kCostlyPeriod;
+  if (store.is_unseen_since_an_outage()) rest = kCostlyPeriod;
   if (is_busy() || (store.is_listed() && context_.runtime.now() - store.last_page < rest)) return;
   pause_ = store.wants_a_listing ? std::min(2 * pause_, kListingPeriod) : kRepairDelay;
   store.wants_a_listing = false;
