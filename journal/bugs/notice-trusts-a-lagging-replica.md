@@ -24,8 +24,8 @@ When all the workers are stopped together, none can inherit, and they used to go
 A store that loses an object after the search has found it is not noticed until the next listing, as with any object that no worker has.
 
 **Test.** `simulator.LaggingReplica.WorkersWithNoticeDoNotRelyOnIt`, which was an expected failure, and `simulator.NoticeWithAStore.*`. Four of those were seen to fail when the last listing was trusted.
-`system.notice_with_a_store.LostObjects` does the same with real processes.
+`system.notice_with_a_store.LostObjects` does the same with real processes, and fails with release 0.2.0.
 
-**Cost.** A worker that has last copies, or tiles of an open job, waits for a few listings. A stop of all the workers takes about a second more.
+**Cost.** A worker that has last copies, or tiles of an open job, waits for a few listings. With a folder store and a scene of 10 MB, three of four workers took 0.67 to 0.69 s to stop, against 0.25 to 0.27 s, and all four took 0.74 to 0.76 s, against 0.05 s (three runs each).
 
 **Attempts to break it.** None yet by anyone but its author.
