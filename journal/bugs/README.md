@@ -8,7 +8,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [A leader on a former copy of the store acknowledges a backup that is only there](backup-goes-to-a-former-copy.md)
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
@@ -32,6 +31,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One frame's lack of room stopped every repair](concession-stops-all-repairs.md)
 - [A frame's lack of room undid drains that were no help to it](concession-undoes-every-drain.md)
 - [What a copy of a local farm removes is lost to the original](copied-farm-empties-the-store.md)
+- [Which forgotten change came back depended on the order in which workers answered](copies-have-no-true-order.md)
 - [New work was acknowledged with both copies in one failure domain](copies-in-one-domain.md)
 - [The guard against a copied farm missed some copies, and refused a farm that was none](copy-guard-misses-the-store.md)
 - [The copies of a worker that kept crashing were never made again](crash-loop-stops-repair.md)
@@ -145,6 +145,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The API took an override of a material that the scene lacked, and changed nothing](api-ignores-unknown-material.md)
 - [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
+- [A leader on a former copy of the store acknowledged a backup that was only there](backup-goes-to-a-former-copy.md)
 - [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
 - [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md)
 - [`--frames` of a baked or pushed animation repeated one frame](baked-animation-stands-still.md)
@@ -270,6 +271,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A prototype in a library lost its light's blockers](library-prototype-loses-blockers.md)
 - [A prototype in a library lost its light's links](library-prototype-loses-links.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
+- [A control that Ferry knows for shapes is dropped on a light](light-drops-controls-of-shapes.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md)
 - [A light that grows from nothing stays dark](light-that-grows-from-nothing.md)
@@ -411,6 +413,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An override on the shader of a .mtlx file's surface was lost](surface-shaders-override-is-lost.md)
 - [An asset's folder that was swapped by renames gave a scene of neither version](swapped-folder-mixes-versions.md)
 - [A damaged copy of a texture gave a wrong image](swapped-texture.md)
+- [Controls that turn something off are taken for measures of effort](switches-taken-for-effort.md)
 - [What a prim pointed at in another payload was lost](targets-in-unloaded-payloads.md)
 - [`temperature` had the wrong colour with `"convert_colors": false`](temperature-ignores-acescg.md)
 - [A textured instance depended on its package](textured-instance-depends-on-its-package.md)
@@ -481,6 +484,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A coordinator that has just started serves a revoked token](revoked-token-passes-at-start.md)
 - [A revoked token still worked at some coordinators](revoked-tokens.md)
 - [Another artist's scene could make the client upload a private image](scene-names-a-path.md)
+- [Every user could read a secure farm's store and logs](secure-farms-store-is-open.md)
 - [A stranger could use up etcd's descriptors](strangers-use-up-etcds-descriptors.md)
 - [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md)
 
@@ -708,6 +712,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Payloads that only other frames show are walked at every frame](hidden-payloads-slow-the-reading.md)
 - [`objects` did not reach a shot's area lights](holdout-misses-area-lights.md)
 - [A hot region with a large cut-out is never copied](hot-cut-outs-get-no-copy.md)
+- [Controls with nothing to act on are refused](idle-controls-are-refused.md)
 - [Each job leaves an empty folder in a folder store for good](image-folders-never-leave-the-store.md)
 - [Accepted frames filled the smaller disks](images-fill-small-disks.md)
 - [Stored images that clients asked for never made way on the disks](images-in-use-never-make-way.md)

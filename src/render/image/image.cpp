@@ -21,6 +21,13 @@ Image Image::blank(const PixelRect& other_window) const {
   return image;
 }
 
+float* Image::cleared(const std::string& channel, const PixelRect& rect) {
+  float* values = channels.at(channel).data();
+  for (uint32_t y = rect.y0; y < rect.y1; ++y)
+    std::fill_n(values + place_of(rect.x0, y), rect.width(), 0.0F);
+  return values;
+}
+
 void Image::round_halves(const PixelRect& rect) {
   for (const std::string& name : half_channels) {
     std::vector<float>& values = channels.at(name);
@@ -47,6 +54,12 @@ void Image::set_colors(const ChannelTriple& names, std::span<const Rgb> colors) 
     values.resize(colors.size());
     for (size_t i = 0; i < colors.size(); ++i) values[i] = colors[i][channel];
   }
+}
+
+ChannelTriple Image::guiding_normals() const {
+  const std::string mean = "normal" + std::string(kMeanSuffix);
+  const std::string layer = channels.contains(mean + ".X") ? mean : "normal";
+  return {layer + ".X", layer + ".Y", layer + ".Z"};
 }
 
 void Image::add_denoised_layer() {
