@@ -12,7 +12,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [A worker that is sent SIGTERM trusts a store that has failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
@@ -93,6 +92,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Workers with notice left at once if the disks that stayed were full](notice-beside-a-full-disk.md)
 - [Workers with notice left at once if the last one was restarting](notice-during-a-restart.md)
 - [A worker with notice left early if it was cut off, hung or without a leader](notice-is-given-up-early.md)
+- [A worker that was sent SIGTERM trusted a store that had failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
 - [After a restore, a worker of the old farm undoes what the new one has acknowledged](old-worker-undoes-push-after-restore.md)
 - [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
 - [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
