@@ -18,7 +18,7 @@ from shading.looks import name_of
 from shading.network import Network, Unreadable
 from shading.programs.steps import within_limits
 from shading.terminals import shaders_of
-from shading.volumes import PLAIN_ALBEDO, VOLUME_NODES, Term, Value, field, layers_of, plain_terms, terms_of
+from shading.volumes import PLAIN_ALBEDO, VOLUME_NODES, Term, Value, field, layers_of, plain_terms, read_volume
 from stream import digest
 
 # The fields that may make up a velocity: one of vectors, or three of numbers.
@@ -129,7 +129,7 @@ class Volume:
         unread = []
         for shader in shaders.values():
             try:
-                return list(terms_of(shader))
+                return read_volume(shader)
             except Unreadable as problem:
                 unread.append(problem.shader)
         for shader in unread:

@@ -47,6 +47,7 @@ def image(shader: Shader, output: str) -> Value:
     texel = look_up(
         shader, uv, wraps, shader.setting("color_space") or "auto", missing, is_color, file_input="filename"
     )
+    shader.pass_over(*(("single_channel", "multiply", "offset") if texel is None else ("ignore_missing_textures",)))
     if texel is None:
         return _component(missing, output) if shader.setting("ignore_missing_textures", False) else None
     if shader.setting("single_channel", False):
@@ -62,6 +63,7 @@ def normal_map(shader: Shader, _: str) -> Value:
         or shader.is_connected("normal")
     ):
         shader.unsupported("renderer-nodes", "a normal map in another space or order, or over another, is left out")
+        shader.pass_over_the_rest()
         return None
     color = shader.input("input", (0.5, 0.5, 1))
     normal = subtract(multiply(color, 2), 1) if shader.setting("color_to_signed", True) else color
@@ -73,6 +75,7 @@ def normal_map(shader: Shader, _: str) -> Value:
 def user_data(shader: Shader, output: str) -> Value:
     name = shader.setting("attribute")
     value = shader.network.find_primvar(name) if name else None
+    shader.pass_over("default")
     return _component(shader.input("default", 0) if value is None else value, output)
 
 

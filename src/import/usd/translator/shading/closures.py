@@ -57,6 +57,7 @@ def closure_surface(shader: Shader) -> Surface:
     reader = _Reader(shader)
     layers = reader.read(shader, "bsdf") | reader.read(shader, "edf")
     surface = reader.flatten(layers)
+    _share_normals(reader.without_normals, surface)
     if shader.is_from_blender:
         # The exporter adds up the opacities of those shaders that have one, and takes the others' for zero.
         solid = subtract(1, add(_share(layers, "hole"), _share(layers, "principled")))
@@ -69,6 +70,17 @@ def closure_surface(shader: Shader) -> Surface:
         surface["thin_walled"] = values.ONE
         surface |= recolored(surface, "glass_color", lambda color: apply("power", color, 0.5))
     return surface
+
+
+def _share_normals(nodes: list[Shader], surface: Surface) -> None:
+    """Sheen and translucency have no normal of their own in Ferry. They give theirs to a surface that has none."""
+    for node in nodes:
+        if is_node(own := _normal(node)["normal"]):
+            if not (shared := [surface[name] for name in ("normal", "base_normal", "coat_normal") if name in surface]):
+                surface["normal"] = own
+            elif not any(are_equal(own, normal) for normal in shared):
+                text = f"the normal of {node.description} is replaced by that of the other closures"
+                node.context.unsupported(node.prim, "materials", text, "inputs:normal")
 
 
 def _kind_of(node: Shader) -> str:
@@ -92,6 +104,7 @@ class _Reader:
     def __init__(self, surface: Shader) -> None:
         self._surface = surface
         self._read: dict[str, Closure] = {}
+        self.without_normals: list[Shader] = []  # The closures that Ferry draws with the normal of the others.
 
     def read(self, shader: Shader, name: str) -> Closure:
         before = shader.node_before(name)
@@ -102,6 +115,8 @@ class _Reader:
                 raise Unreadable(node)
             with node.network.visiting():
                 weight = node.input("weight", 1)
+                if is_constant(weight, 0):
+                    node.pass_over_the_rest()
                 self._read[key] = {} if is_constant(weight, 0) else _scaled(CLOSURES[_kind_of(node)](self, node), weight)
         return self._read[key]
 
@@ -207,6 +222,7 @@ def _facets(node: Shader) -> Surface:
         roughness, anisotropy = (along, values.ZERO) if node.is_from_blender else from_alphas(along, across)
     if not is_constant(node.input("thinfilm_thickness", 0), 0):
         node.unsupported("spectral", "a thin film is left out")
+    node.pass_over("tangent")
     turns = values.ZERO if is_constant(anisotropy, 0) else turns_of(node.direction("tangent", (1, 0, 0)))
     rotation = subtract(turns, apply("floor", turns))
     return {"roughness": roughness, "anisotropy": anisotropy, "anisotropy_rotation": rotation} | _normal(node)
@@ -232,7 +248,8 @@ def _subsurface(_: _Reader, node: Shader) -> Closure:
     return {"subsurface": Layer(values.ONE, traits | _normal(node))}
 
 
-def _translucent(_: _Reader, node: Shader) -> Closure:
+def _translucent(reader: _Reader, node: Shader) -> Closure:
+    reader.without_normals.append(node)
     return {"translucent": Layer(values.ONE, {"color": node.input("color", 1)})}
 
 
@@ -273,7 +290,8 @@ def _medium(_: _Reader, node: Shader) -> Closure:
     return {"medium": Layer(values.ONE, {"color": node.input("absorption", 0)})}
 
 
-def _sheen(_: _Reader, node: Shader) -> Closure:
+def _sheen(reader: _Reader, node: Shader) -> Closure:
+    reader.without_normals.append(node)
     color, roughness = node.input("color", 1), node.input("roughness", 0.3)
     if node.setting("mode", "conty_kulla") == "conty_kulla":
         return {"sheen": Layer(values.ONE, {"color": color, "sheen_roughness": apply("power", roughness, 0.5)})}
@@ -321,6 +339,7 @@ def _either(reader: _Reader, back: Closure, front: Closure, is_front: Value) -> 
 
 def _mix(reader: _Reader, node: Shader) -> Closure:
     weight = node.input("mix", 0)
+    node.pass_over("bg", "fg")
     back = {} if is_constant(weight, 1) else reader.read(node, "bg")
     front = {} if is_constant(weight, 0) else reader.read(node, "fg")
     if back and front and (_clashes(back, front) or COVERS & (back | front).keys()):
@@ -363,6 +382,7 @@ def _add(reader: _Reader, node: Shader) -> Closure:
 
 def _multiply(reader: _Reader, node: Shader) -> Closure:
     factor = node.input("in2", 1)
+    node.pass_over("in1")
     closure = {} if is_constant(factor, 0) else reader.read(node, "in1")
     if node.width("in2", 1) == 1:
         return _scaled(closure, factor)

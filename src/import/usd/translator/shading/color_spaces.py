@@ -70,12 +70,20 @@ def inherited_space(prim: Usd.Prim) -> tuple[Usd.Prim | None, str]:
     return None, ""
 
 
+def own_space(attribute: Usd.Attribute) -> str:
+    """The name in its metadata, or else in an attribute beside it, such as `inputs:file:colorSpace:name`."""
+    if name := attribute.GetColorSpace():
+        return str(name)
+    beside = attribute.GetPrim().GetAttribute(f"{attribute.GetName()}:colorSpace:name")
+    return str((beside and beside.Get()) or "")
+
+
 def space_of(context, attribute):
     """Of an attribute that holds colours. It may name one, or else a prim above it may."""
     if attribute.GetTypeName().role != Sdf.ValueRoleNames.Color:
         return None
     prim = attribute.GetPrim()
-    space = find_space(context, prim, attribute.GetColorSpace() or inherited_space(prim)[1])
+    space = find_space(context, prim, own_space(attribute) or inherited_space(prim)[1])
     return None if space == LINEAR else space
 
 

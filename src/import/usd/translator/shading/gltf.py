@@ -18,6 +18,7 @@ def gltf_surface(shader: Shader) -> Surface:
     def read(name: str) -> Value:
         return (shader.direction if name.endswith(DIRECTIONS) else shader.input)(name, GLTF_DEFAULTS[name])
 
+    shader.pass_over(*GLTF_DEFAULTS)  # Those that are not read belong to a layer that is absent.
     color = read("base_color")
     surface = colored(color, color, square(color), read("metallic"), read("transmission"))
     surface |= {name: read(name) for name in ("roughness", "normal", "ior", "sheen_color", "sheen_roughness")}
@@ -32,7 +33,9 @@ def gltf_surface(shader: Shader) -> Surface:
                 surface |= absorption(shader.constant("attenuation_color", 1), distance)
             if not is_constant(read("dispersion"), 0):
                 shader.unsupported("spectral", "dispersion is left out")
-    if not is_constant(strength := read("anisotropy_strength"), 0):
+    if is_constant(strength := read("anisotropy_strength"), 0):
+        shader.pass_over("tangent")
+    else:
         alpha = square(read("roughness"))
         surface["roughness"], surface["anisotropy"] = from_alphas(values.mix(alpha, 1, square(strength)), alpha)
         turns = values.divide(read("anisotropy_rotation"), math.tau)

@@ -105,6 +105,7 @@ def _absorption(node: Shader, name: str, radial_roughness: Value, may_add: bool 
 
 def _roughness_node(node: Shader, output: str) -> Value:
     lobe = output.removeprefix("roughness_")
+    node.pass_over("scale_TT", "scale_TRT")  # Each is for one output.
     deviation = _deviation(node.constant("longitudinal", 0.1)[0].clip(0.001, 1))
     variance = (deviation * node.constant(f"scale_{lobe}", SCALES.get(lobe, 1))[0]) ** 2
     return values.lanes((variance, _logistic_scale(node.constant("azimuthal", 0.2)[0].clip(0.001, 1))))

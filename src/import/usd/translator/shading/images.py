@@ -19,6 +19,7 @@ from shading.color_spaces import (
     find_space,
     inherited_space,
     is_beyond_rec709,
+    own_space,
     product_in_ap1,
     refuse_space,
     space_in,
@@ -61,7 +62,7 @@ def reads_beyond_edges(image: dict[str, Any], uvs: Any) -> bool:
 
 def image_space(context: Context, attribute: Usd.Attribute, file: File, stated: str, is_color: bool) -> Space:
     """`stated` is the space that the shader names. A curve of None leaves it to what the image drives."""
-    own = attribute.GetColorSpace()
+    own = own_space(attribute)
     if own == BLENDERS_WORKING_SPACE and is_color and len(attribute.GetPropertyStack()) == 1:
         own = _working_space_of_blender(attribute.GetPrim()) or own
     names = [name for name in ((own, stated) if is_color else (stated, own)) if name not in (*UNNAMED, USD_AUTO)]

@@ -43,6 +43,11 @@ class LayeredSurface:
         self._coat = self._read("coat_weight")
         self._has_coat = not is_constant(self._coat, 0)
         self._surface: Surface = {}
+        shader.pass_over(*(name for name, _ in self.inputs.values()))
+        if not self._has_glass or self._is_thin:
+            shader.pass_over("dielectric_priority")
+        if not self._has_glass:
+            shader.pass_over("transmit_aovs", "transmission_shadow_density")
 
     def parameters(self) -> Surface:
         self._add_base()

@@ -83,6 +83,7 @@ def file_texture(shader: Shader, _: str) -> Value:
         color = image(file, "out", wraps=["mirror" if mirrors else "periodic" for mirrors in _mirrors(placing)])
     else:
         color = shader.input("inColor")
+    shader.pass_over(*(("invert", "exposure", "colorGain", "colorOffset") if color is None else ("defaultColor",)))
     if color is None:
         return shader.input("defaultColor", 0.5)
     adjusted = subtract(1, color) if shader.setting("invert", False) else color

@@ -1,6 +1,7 @@
 """Follows the connections of a material's shaders."""
 
 import contextlib
+import dataclasses
 import os
 import re
 from typing import NamedTuple
@@ -108,6 +109,15 @@ class Link(NamedTuple):
     output: str
 
 
+@dataclasses.dataclass
+class Reading:
+    """Which inputs of a shader have been asked for, or are known to have no effect. See unread_inputs.py."""
+
+    shader: "Shader"
+    heeded: set[str] = dataclasses.field(default_factory=set)
+    is_passed_over: bool = False  # None of its other inputs matters.
+
+
 class Network:
     """The nodes of one material on one prim. `find_primvar(name)` gives a value, or None, and `nodes`
     is a table like that of nodes.py. The material of a volume `has_hits` on no surface."""
@@ -120,6 +130,7 @@ class Network:
         self._outputs = {}
         self._depth = self._visits = self._chances = 0
         self.checked = set()  # The keys of the nodes whose unread parts have been refused.
+        self.readings: dict[Sdf.Path, Reading] = {}  # Of the shaders that are prims.
 
     @contextlib.contextmanager
     def visiting(self):
@@ -134,6 +145,11 @@ class Network:
             yield
         finally:
             self._depth -= 1
+
+    def abandon_readings(self) -> None:
+        """The shaders that have been read so far are not drawn, so their inputs do not matter."""
+        for reading in self.readings.values():
+            reading.is_passed_over = True
 
     def chance(self, probability):
         """One at that share of the hits, and zero at the rest. Each call is independent of the others."""
@@ -154,6 +170,7 @@ class Network:
 
     def _evaluate(self, shader, output):
         shader.check()
+        shader.pass_over()  # So that it has a reading, even if nothing is asked of it.
         is_matrix = any(kind.startswith("matrix") for kind in shader.types)
         if read := (is_matrix and self._nodes.get(f"{shader.category} of matrices")) or self._nodes.get(shader.category):
             value = read(shader, output)
@@ -162,6 +179,7 @@ class Network:
         elif body := shader.body(output):
             return body.input("in")
         shader.unsupported(shader.kind_of_refusal, f"{shader.description} is bypassed")
+        shader.pass_over_the_rest()
         passed_on = (shader.input(name) for name in ("in", "in1", "bg", "input", "input1", "normal"))
         return next((value for value in passed_on if value is not None), None)
 
@@ -189,11 +207,15 @@ class Shader:
 
     def body(self, output="out"):
         """If a graph defines the node, a relay whose input is that output of the graph."""
-        definition = self._find_definition()
+        definition = self.find_definition()
         relay = definition and relay_of(definition, output)
-        return GraphNode(self, definition, relay, self.is_for_a_direction) if relay else None
+        if not relay:
+            return None
+        # A graph asks only for the inputs that its result depends on.
+        self.pass_over(*(port.getName() for port in definition.getActiveValueElements()))
+        return GraphNode(self, definition, relay, self.is_for_a_direction)
 
-    def _find_definition(self):
+    def find_definition(self):
         exact = self.prim.GetCustomDataByKey(DEFINITION)
         return find_definition(self.identifier, self.defining_file, exact) if self.identifier else None
 
@@ -235,7 +257,22 @@ class Shader:
     def source(self, name, is_for_a_direction=False):
         """What gives an input its value: a `Link`, an attribute or None."""
         self.check()
+        self._reading().heeded.add(name)
         return self._source(name, is_for_a_direction or self.is_for_a_direction or name.endswith(DIRECTIONS))
+
+    def pass_over(self, *names: str) -> None:
+        """Says that these inputs have no effect here, so they need not be read."""
+        self._reading().heeded.update(names)
+
+    def pass_over_the_rest(self) -> None:
+        """The same for all its inputs."""
+        self._reading().is_passed_over = True
+
+    def _reading(self) -> Reading:
+        if self.key not in self.network.readings:
+            # What is wrong with a node of a .mtlx file has been refused with its name already.
+            self.network.readings[self.key] = Reading(self, is_passed_over=bool(self._unread()))
+        return self.network.readings[self.key]
 
     def check(self):
         """Refuses what Ferry did not read of a node of a .mtlx file, once it is of use."""
@@ -272,6 +309,7 @@ class Shader:
             return node.source_of_setting(RELAYS[node.category])
         if node.category in TEXT_READERS:
             primvar, default = TEXT_READERS[node.category]
+            node.pass_over(default)
             return self.network.find_primvar.text(str(node.setting(primvar, ""))) or node.source_of_setting(default)
         self.unsupported("shading-networks", f"{name} cannot come from the node {node.identifier}, so it has its default")
         return None
@@ -338,8 +376,12 @@ class GraphNode(Shader):
     def defining_file(self):
         return self._outer.defining_file
 
-    def _find_definition(self):
+    def find_definition(self):
         return self._node.definition or find_definition(self.identifier, self.defining_file)
+
+    def _reading(self) -> Reading:
+        """No layer gives this node inputs, so nothing is kept."""
+        return Reading(self)
 
     def _unread(self):
         return [] if is_standard(self._definition) else self._node.unread()

@@ -20,6 +20,7 @@ def look_up(shader, uv, wraps, space, fallback, is_color, file_input="file", num
     """The texel of the shader's file, or None if that is missing. `wraps` are the two modes as the shader names them.
     An image of data has so many `numbers` in each texel."""
     attribute = shader.source_of_setting(file_input)
+    shader.pass_over("frameoffset", "framerange", "frameendaction")  # They act only on a sequence.
     file = locate_image(shader.context, attribute)
     if not file:
         return None
@@ -56,6 +57,8 @@ def uv_texture(shader, output):
     is_color = output not in LANES and not shader.is_for_a_direction
     wraps = [shader.setting(name, "useMetadata") for name in ("wrapS", "wrapT")]
     texel = look_up(shader, coordinates_input(shader, "st"), wraps, space, fallback, is_color)
+    if texel is None:
+        shader.pass_over("scale", "bias")
     if texel is None and not shader.source("fallback"):
         return None
     value = (
@@ -67,6 +70,7 @@ def uv_texture(shader, output):
 def image(shader, _, uv=None, kind=None, wraps=None, default=None):
     """Each of the last four, if given, takes the place of what the shader says."""
     uv, kind = coordinates_input(shader) if uv is None else uv, kind or shader.types[0]
+    shader.pass_over("uaddressmode", "vaddressmode", "default")  # The caller may overrule them.
     wraps = wraps or [shader.setting(name) for name in ("uaddressmode", "vaddressmode")]
     if shader.category == "tiledimage":
         uv = subtract(multiply(uv, shader.input("uvtiling", 1)), shader.input("uvoffset", 0))
@@ -84,6 +88,7 @@ def image(shader, _, uv=None, kind=None, wraps=None, default=None):
 def primvar(name_input, default_input):
     def read(shader, _):
         name = str(shader.setting(name_input, ""))
+        shader.pass_over(default_input)
         if shader.is_from_blender:
             name = exported_name(name)
         if shader.types[0] in ("float2", "vector2") and name not in shader.network.find_primvar.tabled:

@@ -25,6 +25,7 @@ def preview_surface(shader):
     def read(name):
         return shader.input(name, PREVIEW_DEFAULTS[name])
 
+    shader.pass_over(*PREVIEW_DEFAULTS)  # Those that are not read belong to a layer or a workflow that is not in use.
     if shader.is_from_blender:
         shader.warn("Blender writes glass and sheen only if its exporter's MaterialX Network is on")
     surface = {name: read(name) for name in ("roughness", "ior")}
@@ -68,6 +69,7 @@ def unlit_surface(shader):
     emission = multiply(shader.input("emission", 1), shader.input("emission_color", 1))
     surface = {"base_color": values.ZERO, "emission": emission, "alpha": shader.input("opacity", 1)}
     if is_constant(through, 0):
+        shader.pass_over("transmission_color")
         return surface
     pane = {"transmission_weight": values.ONE, "thin_walled": values.ONE, "ior": values.ONE, "roughness": values.ZERO}
     return surface | pane | {"base_color": multiply(through, shader.input("transmission_color", 1))}
@@ -103,6 +105,7 @@ def mix_of_surfaces(shader):
 
     weight = values.clamp(shader.input("mix", 0))
     if is_constant(weight, 0) or is_constant(weight, 1):
+        shader.pass_over("bg", "fg")
         return read("fg" if weight[0] else "bg")
     return mixed_surfaces(shader, read("bg"), read("fg"), weight)
 
@@ -110,6 +113,7 @@ def mix_of_surfaces(shader):
 def displacement_of(shader):
     """The height that a material's displacement shader gives, or None."""
     if shader.category == PREVIEW:
+        shader.pass_over(*PREVIEW_DEFAULTS)  # Another shader may give the surface.
         return shader.input("displacement", 0)
     shader = shader.unwrapped(lambda node: node.category in (*SURFACES, "displacement")) or shader
     if shader.category == "mix" and "displacementshader" in shader.types:
@@ -122,6 +126,7 @@ def displacement_of(shader):
         shader.unsupported(shader.kind_of_refusal, f"{shader.description} is left out of the displacement")
         return None
     if is_constant(scale := shader.input("scale", 1), 0):
+        shader.pass_over("displacement")
         return None
     height = multiply(shader.input("displacement", 0), scale)
     if shader.width("displacement", 1) == 1 or is_constant(height, 0):

@@ -9,6 +9,7 @@ from shading.library import colors, geometry, hex_tiles, maths, matrices, optics
 from shading.network import Network, Shader, Unreadable, source_of
 from shading.parameters import Surface
 from shading.surfaces import displacement_of, read_surface, surface_within
+from shading.unread_inputs import refuse_unread_inputs
 
 # In order of preference. Those of other renderers come next, and the universal one last.
 RENDER_CONTEXTS = ("kma", "mtlx", "arnold")
@@ -31,6 +32,7 @@ def read_material(material: UsdShade.Material, network: Network) -> Surface | No
             surface, chosen = read_surface(shaders[context]), context
         except Unreadable as problem:
             unread.append(problem)
+            network.abandon_readings()
             continue
         if shaders[context].category != PREVIEW:
             unread = []
@@ -61,6 +63,7 @@ def read_material(material: UsdShade.Material, network: Network) -> Surface | No
         height = displacement_of(shaders[context])
         if height is not None and not values.is_constant(height, 0):
             surface["displacement"] = height
+    refuse_unread_inputs(network)
     return surface
 
 
@@ -70,13 +73,18 @@ def shaders_of(material: UsdShade.Material, network: Network, terminal: str) -> 
         network.checked.add(material.GetPath())
         check_material(network.context, material.GetPrim())
     shaders = {}
-    for context, output in terminal_outputs(material, terminal).items():
-        source = source_of(network.context, output)
-        shader = Shader(network, source.GetPrim()) if source else None
-        if shader and shader.category.startswith("surfacematerial"):
-            shader = shader.node_before(f"{terminal}shader")
-        if shader:
-            shaders[context] = shader
+    # A surfacematerial node at the surface's output may have the other terminals too.
+    for name in dict.fromkeys((terminal, "surface")):
+        for context, output in terminal_outputs(material, name).items():
+            source = source_of(network.context if name == terminal else network.context.lenient(), output)
+            shader = Shader(network, source.GetPrim()) if source else None
+            if shader and shader.category.startswith("surfacematerial"):
+                shader.pass_over("surfaceshader", "backsurfaceshader", "displacementshader")
+                shader = shader.node_before(f"{terminal}shader")
+            elif name != terminal:
+                continue
+            if shader:
+                shaders.setdefault(context, shader)
     return shaders
 
 

@@ -10,6 +10,7 @@ from shading import values
 from shading.network import Shader, Unreadable
 from shading.programs.lowering import baked_program
 from shading.terminals import NODES
+from shading.unread_inputs import refuse_unread_inputs
 
 Value = Any  # As in values.py.
 Term = tuple[str, Value, float]  # One of COEFFICIENTS, its value, and the anisotropy if it scatters.
@@ -47,6 +48,14 @@ class Layer:
 def plain_terms(density: Value, albedo: Value) -> list[Term]:
     parts = zip(COEFFICIENTS, (values.linear(albedo, -values.IDENTITY, values.ONE), albedo), strict=False)
     return [(kind, values.multiply(density, share), 0.0) for kind, share in parts]
+
+
+def read_volume(shader: Shader) -> list[Term]:
+    """Of a material's volume shader. Raises Unreadable if Ferry does not know a part of it."""
+    shader.network.abandon_readings()  # Those of a shader that was tried before.
+    terms = list(terms_of(shader))
+    refuse_unread_inputs(shader.network)
+    return terms
 
 
 def terms_of(shader: Shader | None, weight: Value = values.ONE) -> Iterator[Term]:

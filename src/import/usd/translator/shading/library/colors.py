@@ -50,6 +50,7 @@ def _blend(function: Callable[[Value, Value], Value], divisor: Callable[[Value],
     def over_background(shader: Any, _: str) -> Value:
         weight = shader.input("mix", float(shader.category != "mix"))
         # An input that has no weight is not looked at, so nothing that feeds it is refused.
+        shader.pass_over("fg", "bg")
         if not values.is_node(weight) and not weight.any():
             return shader.input("bg", 0)
         if not values.is_node(weight) and shader.category == "mix" and (weight == 1).all():

@@ -119,6 +119,7 @@ def _normal_map(shader: Any, _: str) -> Value:
     texel = shader.input("in", (0.5, 0.5, 1))
     own = values.lanes(UP) if values.is_constant(texel, 0) else subtract(multiply(texel, 2), 1)
     if shader.setting("space", "tangent") != "tangent":  # As it could be before MaterialX 1.39.
+        shader.pass_over("scale", *AXES)
         return _moved(own, to_world=True, is_normal=True)
     own = multiply(own, values.join(shader.input("scale", 1), 2, values.ONE))
     tangent, bitangent, under = frame = frame_of(shader)
@@ -132,6 +133,7 @@ def _normal_map(shader: Any, _: str) -> Value:
 def _height_to_normal(shader: Any, _: str) -> Value:
     height = multiply(multiply(shader.input("in", 0), shader.input("scale", 1)), HEIGHT_PER_UV)
     if not values.is_node(height):
+        shader.pass_over("texcoord")
         return values.lanes((0.5, 0.5, 1))
     surface = values.join(coordinates_input(shader), 2, lane(height, 0))
     normal = values.cross(*(values.Node("derivative", [surface], needs_hit=True, side=side) for side in (0, 1)))

@@ -61,6 +61,7 @@ def _product(shader: Any, _: str) -> Value:
     """What is multiplied by a plain zero is not looked at, so nothing that feeds it is refused."""
     for name in ("in1", "in2"):
         if not shader.is_connected(name) and not (factor := shader.input(name, name == "in2")).any():
+            shader.pass_over("in1", "in2")
             return factor
     return multiply(shader.input("in1", 0), shader.input("in2", 1))
 
@@ -99,6 +100,7 @@ TESTS: dict[str, Callable[[Value, Value], Value]] = {
 
 def choice(shader: Any, read: Callable[[str], Value]) -> Value:
     """Of a switch or one of the TESTS. An input that is never chosen is not looked at."""
+    shader.pass_over(*(f"in{number + 1}" for number in range(SWITCH_INPUTS if shader.category == "switch" else 2)))
     if shader.category == "switch":
         which = shader.input("which", 0)
         if not values.is_node(which):

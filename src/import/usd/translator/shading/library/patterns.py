@@ -4,7 +4,7 @@ import math
 from typing import Any
 
 from shading import values
-from shading.directions import from_tangent
+from shading.directions import AXES, from_tangent
 from shading.library import matrices
 from shading.library.colors import polynomial
 from shading.library.geometry import coordinates_input, frame_of
@@ -58,6 +58,7 @@ def _octaves(shader: Any, point: Value, size: int, count: int) -> Value:
     if (octaves := int(shader.constant("octaves", 3)[0])) > MOST_OCTAVES:
         raise TooLargeError(f"has a noise of more than {MOST_OCTAVES} octaves")
     total, weight = values.ZERO, values.ONE
+    shader.pass_over("lacunarity", "diminish")  # There may be no octave.
     for _ in range(octaves):
         total = add(total, multiply(_perlin(point, size, count), weight))
         point, weight = multiply(point, shader.input("lacunarity", 2)), multiply(weight, shader.input("diminish", 0.5))
@@ -94,6 +95,7 @@ def _flake(shader: Any, output: str) -> Value:
     presence = lane(flake, 3)
     turn, share, own = _coordinates(multiply(_cells(*_coordinates(flake, 3), 2), greater(presence, 0)), 3)
     if output != "flakenormal":
+        shader.pass_over("roughness", *AXES)
         return {"presence": presence, "id": apply("floor", multiply(own, 2**24 - 1))}.get(output, own)
     roughness, angle = shader.input("roughness", 0.1), multiply(turn, math.tau)
     slope = multiply(multiply(roughness, roughness), root(divide(share, subtract(1, share))))
