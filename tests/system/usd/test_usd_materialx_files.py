@@ -107,9 +107,26 @@ class Documents(FrontTest):
             self.document(graph("g", node, last="tint"), glow(nodegraph="g"))
             self.assert_refused(["look.mtlx", words])
 
+    def test_a_value_must_parse_whole_as_its_type(self):
+        def document(kind, text):
+            self.document(element("constant", "tint", kind, port("value", kind, value=text)), glow(nodename="tint"))
+
+        for kind, text in (
+            *(("float", text) for text in ("0,5", "0.5 0.7", "0.5.1", "50%", "1e", "1/2")),
+            *(("integer", text) for text in ("1.5", "1,5", "0x10", "99999999999")),
+            ("color3", "0,5, 0,5, 0,5"),
+            ("color3", "1, 0.5cm, 0"),
+        ):
+            with self.subTest(text):
+                document(kind, text)
+                self.assert_refused([f'the value "{text}"', f"as a {kind}"])
+        for text in (" .5 ", "+5e-1", "0.5f"):
+            document("float", text)
+            self.assert_color(self.wall(), (0.5, 0.5, 0.5))
+
     def test_what_cannot_change_the_picture_is_not_refused(self):
-        red = port("value", "color3", value="1, 0, 0", uiname="Tint")
-        notes = {"xpos": 1, "Autodesk-rank": 2, "GLSLFX_usage": "baseColor", "inherit": "ND_constant_color3"}
+        red = port("value", "color3", value="1, 0, 0", uiname="Tint", ldx_value=90)
+        notes = {"xpos": 1, "note": "wet", "defaultgeomprop": "UV0", "Autodesk-rank": 2, "GLSLFX_usage": "baseColor", "inherit": "ND_constant_color3"}
         spare = element("surfacematerial", "Spare", "material", port("surfaceshader", "surfaceshader", nodename="gone"), gain=2)
         look = '<look name="all"><materialassign name="a" geom="/" material="Paint"/></look>'
         self.document(element("constant", "tint", "color3", red, **notes), element("odd", "unused", "float", gain=2), spare, look, glow(nodename="tint"))

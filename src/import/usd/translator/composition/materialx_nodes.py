@@ -250,6 +250,8 @@ class _PortReader:
         if (category := found.getGeomProp() or name) not in GEOMETRY:
             return self._implied("geompropvalue", self._kind, {"geomprop": _fixed("string", category)})
         inputs = {"space": _fixed("string", found.getSpace()), "index": _fixed("integer", found.getIndex() or "0")}
+        if inputs["index"].source is None:
+            self._unread.append(f'the attribute index="{found.getIndex()}" of {described(found)}')
         return self._implied(category, self._kind, inputs)
 
     def _constant(self) -> Constant | None:

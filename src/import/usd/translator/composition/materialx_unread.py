@@ -17,10 +17,10 @@ ATTRIBUTES = {
     "output": OF_PORTS,
     "token": {"value", "interfacename"},
 }
-OF_NODES = {"nodedef", "version"}
+OF_NODES = {"nodedef", "version", "defaultgeomprop"}  # The last means nothing on a node, where an editor leaves it.
 HARMLESS = re.compile(
-    r"doc|helptext|hint|ui\w+|[xy]pos|width|height|minimized|expose|nodegroup|enum|enumvalues|(Autodesk|adsk)\W.*"  # For editors.
-    r"|author|copyright|license"  # Notes.
+    r"doc|helptext|hint|ui\w+|[xy]pos|width|height|minimized|expose|nodegroup|enum|enumvalues|(Autodesk|adsk)\W.*|ldx_\w+"  # For editors.
+    r"|author|copyright|license|notes?|comments?|description|label|topo"  # Notes.
     r"|uniform|implname|impltype|internalgeomprops|bitdepth|bsdf|GLSLFX_usage"  # For generators of code, and for baking.
     r"|default|defaultinput"  # For a program that cannot run the node.
     r"|cms|cmsconfig|require"  # A colour space or a node that Ferry lacks is refused where it is used.

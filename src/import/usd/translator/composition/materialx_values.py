@@ -24,7 +24,8 @@ TYPES = {
     "filename": Sdf.ValueTypeNames.Asset,
     "string": Sdf.ValueTypeNames.String,
 }
-NUMBER = re.compile(r"[-+]?(\d+\.?\d*|\.\d+)([eE][-+]?\d+)?")
+NUMBER = re.compile(r"([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)f?")  # Shader writers add the "f" of C.
+LARGEST_INTEGER = 2**31 - 1
 
 
 @dataclasses.dataclass(frozen=True)
@@ -37,20 +38,24 @@ class Constant:
     is_in_meters: bool = False  # Once it is scaled.
 
     def value(self, meters_per_unit: float = 1) -> Any:
-        """None if the text is no value of that type."""
+        """None unless the whole text is one value of that type."""
         if self.kind == "filename":
             return self.text and beside(self.file, self.text)
         if self.kind == "string":
             return self.text
         if self.kind == "boolean":
             return {"true": True, "false": False}.get(self.text.strip().lower())
-        words = [NUMBER.match(word) for word in self.text.replace(",", " ").split()]
+        words = [NUMBER.fullmatch(word) for word in self.text.replace(",", " ").split()]
         scale = self.scale / meters_per_unit if self.is_in_meters else self.scale
-        numbers = [float(word[0]) * scale for word in words if word]
+        numbers = [float(word[1]) * scale for word in words if word]
         if not numbers or len(numbers) < len(words) or self.kind not in TYPES:
             return None
-        if self.kind in ("integer", "float"):
-            return int(numbers[0]) if self.kind == "integer" else numbers[0]
+        if self.kind in ("integer", "float") and len(numbers) > 1:  # Such as "0,5", with a decimal comma.
+            return None
+        if self.kind == "integer":
+            return int(numbers[0]) if numbers[0].is_integer() and abs(numbers[0]) <= LARGEST_INTEGER else None
+        if self.kind == "float":
+            return numbers[0]
         vector = TYPES[self.kind].type.pythonClass
         return vector(*numbers) if len(numbers) == numpy.prod(vector.dimension) else None
 
