@@ -7,8 +7,8 @@ import numpy
 
 from harness import FERRY
 from test_usd_shots_in_motion import SetTest
-from usd_front import ONE_FACE, FrontTest, attribute, card, placed
-from usd_stages import BINDS, bound, material, prim
+from usd_front import ONE_FACE, SKY, FrontTest, attribute, card, placed
+from usd_stages import BINDS, bound, material, prim, shader
 
 FOG = {"fog": {"density": 0.05, "color": 0}, "lights": [{"type": "distant", "direction": [0, -1, -1], "irradiance": 3}]}
 MOVING = placed(translate={1: (0, 0, 1), 5: (1, 0, 1)})
@@ -53,6 +53,34 @@ class Refusals(FrontTest):
     def test_a_stray_override_of_a_proxy_or_of_a_note_is_passed_over(self):
         for group, line in ('uniform token purpose = "proxy"', HIDDEN), ("", 'custom string userProperties:note = "oak"'):
             self.shot(self.front(prim("Xform", "house", prim("Scope", "geo", group, card("door")), prim("", "door", line, specifier="over"))))
+
+
+class UnseenShapes(FrontTest):
+    """Their primvars hide them from every ray."""
+
+    MASKS = "int primvars:arnold:visibility = 0", 'string primvars:karma:object:rendervisibility = "-*"'
+    TOON = material("toon", "arnold:toon")
+
+    def test_neither_they_nor_their_materials_are_refused(self):
+        lost = material("lost", "UsdPreviewSurface", "color3f diffuseColor <- map.rgb", nodes=[shader("map", "UsdUVTexture", "asset file = @gone.png@")])
+        plain = self.picture(self.front(SKY, card("wall")), spp=1).rgb
+        misfit = 'color3f[] primvars:displayColor = [(1, 0, 0), (0, 1, 0)] (interpolation = "vertex")'
+        shapes = card("a", bound("/toon")), card("b", bound("/lost")), card("c", misfit), prim("NurbsPatch", "d"), prim("Volume", "e")
+        self.assert_fails(["shot", self.front(self.TOON, lost, *shapes)], "--allow missing-files,renderer-nodes,nurbs,volumes,primvars")
+        for mask in self.MASKS:
+            stage = self.front(SKY, card("wall"), self.TOON, lost, prim("Xform", "helpers", mask, placed(translate=(1, 0, 1)), *shapes))
+            numpy.testing.assert_allclose(self.picture(stage, spp=1).rgb, plain, atol=1e-6)
+
+    def test_their_material_is_still_refused_on_a_shape_that_is_seen(self):
+        asset = prim("Xform", "asset", card("part", bound("/toon")), specifier="class")
+        unseen, seen = (prim("Xform", name, mask, metadata="instanceable = true\nreferences = </asset>") for name, mask in (("a", self.MASKS[0]), ("b", "")))
+        self.shot(self.front(self.TOON, asset, unseen))
+        for prims in ((card("a", bound("/toon"), self.MASKS[0]), card("b", bound("/toon"))), (asset, unseen, seen)):
+            self.assert_fails(["shot", self.front(self.TOON, *prims)], "--allow renderer-nodes")
+
+    def test_one_that_is_a_light_is_still_judged(self):
+        lamp = prim("Sphere", "lamp", self.MASKS[0], "float inputs:shadow:distance = 1", metadata='prepend apiSchemas = ["MeshLightAPI"]')
+        self.assert_fails(["shot", self.front(card("wall"), lamp)], "--allow lights")
 
 
 class Vectors(SetTest):

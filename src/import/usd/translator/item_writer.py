@@ -19,7 +19,7 @@ from geometry.origins import origin_of, recentered, translation
 from geometry.primvars import Primvars
 from geometry.shapes import SHAPES, read_shape
 from geometry.spheres import read_spheres
-from items import IN_PLACE, ONE_COPY, Copies, Surface, within
+from items import IN_PLACE, ONE_COPY, Copies, Surface, judging, within
 from shot.lights import Light, require_few_lights, require_room_for_lights
 from shot.linking import Nest, Object
 from shot.visibility import Visibility
@@ -41,7 +41,9 @@ class ItemWriter:
         self.objects: dict[str, Object] = {}  # By name.
 
     def _write(self, item: Surface | Copies, space: Space) -> None:
-        with blaming(item.prim.GetPath()):
+        # A prototype is written once, so it is hidden only if its own primvars say so, whatever its instance's say.
+        is_hidden = item.scope.visibility.hides_from_all and Visibility(item.scope.visibility.values).hides_from_all
+        with blaming(item.prim.GetPath()), judging(self._context, item.prim, is_hidden):
             if isinstance(item, Copies):
                 self._write_copies(item, space)
             elif (space is self.world and self._is_better_as_prototype(item)) or (

@@ -1,13 +1,15 @@
 """What a prim adds to the world or to a prototype: a surface, or copies of a prototype."""
 
+import contextlib
 import dataclasses
 from collections.abc import Iterable
 from typing import Any
 
 import numpy
-from pxr import Sdf, Usd
+from pxr import Sdf, Usd, UsdGeom, UsdLux
 
 from composition.traversal import Scope
+from context import Context
 from geometry.movers import Batch
 from space import Space
 
@@ -38,6 +40,12 @@ class Copies:
     first_number: int | None = None  # In the table of their primvars.
     looks: tuple[Any, ...] = ()  # Of spheres, which are the prim's own surface.
     root: Sdf.Path | None = None  # Of a point instancer's prototype.
+
+
+def judging(context: Context, prim: Usd.Prim, is_hidden: bool) -> contextlib.AbstractContextManager[None]:
+    """Nothing is refused of a shape that is hidden from every ray, unless it is a light, which shines all the same."""
+    is_unseen = is_hidden and prim.IsA(UsdGeom.Gprim) and not prim.HasAPI(UsdLux.LightAPI)
+    return context.stream.unseen() if is_unseen else contextlib.nullcontext()
 
 
 def within(path: Sdf.Path, root: Sdf.Path) -> str:

@@ -27,7 +27,7 @@ from geometry.shapes import FLAT_SHAPES, SEGMENTS, SHAPES
 from geometry.spheres import read_spheres
 from geometry.volumes import Volume
 from item_writer import ItemWriter
-from items import IN_PLACE, Copies, Surface, within
+from items import IN_PLACE, Copies, Surface, judging, within
 from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.light_motion import own_stretch
@@ -66,7 +66,8 @@ class SceneWriter(ItemWriter):
         with blaming(prim.GetPath()):
             items = []
             if self._traversal.draws(prim, scope):
-                items += self._checked_items(prim, self._posed(prim, scope))
+                with judging(self._context, prim, scope.visibility.hides_from_all):
+                    items += self._checked_items(prim, self._posed(prim, scope))
             if prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer):
                 items += [Copies(prim, *piece) for piece in self._native_prototype(prim, scope).pieces(scope)]
         if items and is_projective(scope.transform):

@@ -98,6 +98,16 @@ class Stream:
         self._warned = set()
         self._answers = {}
         self._is_muted = False
+        self.is_unseen = False
+
+    @contextlib.contextmanager
+    def unseen(self) -> Iterator[None]:
+        """For reading a prim that no ray sees. What is unsupported meanwhile is only a warning, since a shot may show the prim."""
+        outer, self.is_unseen = self.is_unseen, True
+        try:
+            yield
+        finally:
+            self.is_unseen = outer
 
     @contextlib.contextmanager
     def muted(self) -> Iterator[None]:
@@ -137,6 +147,9 @@ class Stream:
         asked for, and what is drawn instead. The kinds are those of ../../unsupported.h. If one control, input
         or schema is at fault, `name` is how `--allow` takes it, in the form that ../../allowance.h describes."""
         self.troubles += 1
+        if self.is_unseen:
+            self.warn(place, f"{text}, but only where no ray sees it")
+            return
         self.write("unsupported", place=str(place), what=kind, text=text, name=name)
 
     def warn(self, place, text):

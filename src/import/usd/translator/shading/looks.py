@@ -92,7 +92,8 @@ class Looks:
     def _look_of(self, gprim: Usd.Prim, scope: Scope, subset: Usd.Prim | None, may_vary: bool, leaves_edges: bool) -> Look:
         material, _ = self.binding_of(subset or gprim)
         tabled = frozenset(name for name, (_, given) in scope.instance_primvars.items() if given.table)
-        traits = (material and material.GetPath(), tabled, self._context.get(gprim, "doubleSided", False), gprim.IsA(UsdGeom.Curves), leaves_edges)
+        # What has been read for a prim that no ray sees has not been refused, so it cannot serve for another.
+        traits = (material and material.GetPath(), (tabled, self._context.stream.is_unseen), self._context.get(gprim, "doubleSided", False), gprim.IsA(UsdGeom.Curves), leaves_edges)
         is_light = is_mesh_light(gprim)
 
         def find(name):
