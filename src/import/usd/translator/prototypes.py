@@ -9,10 +9,12 @@ from collections.abc import Iterable
 import numpy
 from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdSkel
 
+from composition.applied_schemas import refuse_applied_schemas
 from composition.bindings import CollectionReach
+from composition.detail import Detail
 from composition.identity import identity_of
 from composition.particular import ParticularRoots
-from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
+from composition.prim_types import kind_of_refusal, loses_transform, may_draw, type_of
 from composition.targets import load_bindings, load_inherited_bindings
 from composition.traversal import Scope, inherit, is_projective
 from controls.subjects import check_gprim, check_instancer, check_light, with_blur_as_asked
@@ -108,8 +110,7 @@ class SceneWriter(ItemWriter):
 
     def _own_items(self, prim, scope):
         context, kind = self._context, type_of(prim)
-        if procedural := procedural_of(prim):
-            context.cannot_read(prim, f"what its {procedural} makes cannot be rendered", "renderer-nodes")
+        refuse_applied_schemas(context, prim)
         if kind in ("Mesh", "BasisCurves"):
             looks = [self._looks.of(prim, scope, subset) for subset in shown_subsets(context, prim)]
             yield Surface(prim, scope, looks)
@@ -274,7 +275,7 @@ class SceneWriter(ItemWriter):
         within = root.GetPath()
         paths = [path.MakeRelativePath(within) if path and path.HasPrefix(within) else path for path in paths]
         space = inherited_space(root)[1]
-        purposes = scope.purpose, scope.hidden_purposes, scope.blur_scale
+        purposes = scope.purpose, scope.hidden_purposes, scope.blur_scale, scope.detail
         visibility = frozenset(scope.visibility.outer.items()), frozenset(scope.visibility.values.items()), traits_of(scope.controls)
         return identity, purposes, visibility, rank, space, bool(scope.skeletons), *(path or None for path in paths)
 
@@ -312,6 +313,8 @@ class SceneWriter(ItemWriter):
         key = digest(identity, scope.purpose, shaping, [shown for shown, _ in signatures], *sorted(scope.hidden_purposes))
         if scope.blur_scale != 1:
             key = digest(key, scope.blur_scale)
+        if scope.detail != Detail():
+            key = digest(key, scope.detail.mode, scope.detail.index, sorted(scope.detail.left_out))
         if differences := [*sorted(map(str, scope.visibility.values.items())), *_links_in(items, inner)]:
             key = digest(key, differences)
         if any(drift for _, drift in signatures):

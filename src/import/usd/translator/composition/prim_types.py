@@ -57,7 +57,7 @@ def may_draw(prim):
     kind = type_of(prim)
     if not kind or prim.GetPrimTypeInfo().GetSchemaTypeName():
         return prim.IsA(UsdGeom.Gprim) or kind == "GenerativeProcedural"
-    words = _words_of(kind)
+    words = words_of(kind)
     is_group = _holds_imageables(prim) and not DRAWING_WORDS.intersection(words)
     if is_group and not _has_traits_of_geometry(prim) and not RENDERERS.intersection(words):
         return False
@@ -73,12 +73,12 @@ def may_draw(prim):
 
 
 def kind_of_refusal(prim: Usd.Prim) -> str:
-    words = _words_of(type_of(prim))
+    words = words_of(type_of(prim))
     usual = "renderer-nodes" if RENDERERS.intersection(words) else "geometry"
     return next((kind for word, kind in REFUSALS.items() if word in words), usual)
 
 
-def _words_of(kind: str) -> list[str]:
+def words_of(kind: str) -> list[str]:
     return [word.lower() for word in WORD.findall(kind)]
 
 
@@ -103,8 +103,3 @@ def loses_transform(prim):
 
 def _holds_imageables(prim):
     return any(inner.IsA(UsdGeom.Imageable) for inner in distinct_prims(prim))
-
-
-def procedural_of(prim):
-    """The name of a schema that has a renderer make geometry at this prim, or None."""
-    return next((name for name in prim.GetPrimTypeInfo().GetAppliedAPISchemas() if "Procedural" in name), None)

@@ -8,6 +8,7 @@ import numpy
 from pxr import Gf, Sdf, Usd, UsdGeom, UsdShade, UsdSkel
 
 from composition.animation import travels
+from composition.detail import Detail, detail_of
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
 from composition.overrides import MisplacedOverrides
 from composition.rigs import skeletons_under
@@ -31,6 +32,7 @@ class Scope:
     hidden_purposes: frozenset = frozenset()  # By the VisibilityAPI.
     visibility: Visibility = dataclasses.field(default_factory=Visibility)
     controls: Controls = dataclasses.field(default_factory=dict)  # Those of other renderers, which the walk has not read.
+    detail: Detail = dataclasses.field(default_factory=Detail)
     motion: Motion | None = None  # Of the transform, if it may change while the shutter is open.
     travels: bool = False  # Whether the transform differs in another frame.
     blinks: bool = False  # Whether another frame may hide it.
@@ -87,11 +89,15 @@ class Traversal:
 
     def at(self, root, scope):
         """The same, starting with the root of a point instancer's prototype."""
-        return self._walk([(root.GetPath(), scope)], root.GetPath())
+        return self._walk([(root.GetPath(), scope.but(detail=scope.detail.inherited()))], root.GetPath())
 
     def enter(self, prim: Usd.Prim, outer: Scope, may_be_undefined: bool = False) -> tuple[Usd.Prim, Scope] | None:
         """One step of a walk: the prim as it is once loaded, and its scope. It is None if the prim is hidden."""
         path = prim.GetPath()
+        if path.name in outer.detail.left_out:
+            if outer.detail.may_change:
+                self._note_hidden_for_now(prim)
+            return None
         with blaming(path):
             prim = self._load_if_shown(prim, outer)
             if not prim or not (may_be_undefined or prim.GetSpecifier() == Sdf.SpecifierDef):
@@ -185,12 +191,17 @@ class Traversal:
         if self._context.get(prim, "visibility") != "invisible":
             return True
         if prim.GetAttribute("visibility").ValueMightBeTimeVarying():
-            self._context.hidden.add(str(prim.GetPath()))
-            self._context.passed_by.paths.append(str(prim.GetPath()))
+            self._note_hidden_for_now(prim)
         return False
 
+    def _note_hidden_for_now(self, prim: Usd.Prim) -> None:
+        self._context.hidden.add(str(prim.GetPath()))
+        self._context.passed_by.paths.append(str(prim.GetPath()))
+
     def scope_of(self, prim: Usd.Prim, outer: Scope) -> Scope:
-        changes = {"purpose": purpose_of(prim, outer)}
+        changes = {"purpose": purpose_of(prim, outer), "detail": detail_of(self._context, prim, outer.detail)}
+        if outer.detail.may_change:
+            changes["blinks"] = True
         if prim.HasAPI(UsdGeom.VisibilityAPI):
             changes["hidden_purposes"] = self._hidden_purposes(prim, outer.hidden_purposes)
         changes["visibility"], changes["controls"] = inherit(self._context, prim, outer.visibility, outer.controls)

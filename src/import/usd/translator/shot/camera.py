@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from pxr import Gf, Sdf, Usd, UsdGeom
 
+from composition.applied_schemas import refuse_back_plates
 from composition.animation import corners_within, varying_attributes
 from composition.hidden import loads_as_instance
 from composition.traversal import normalized
@@ -186,6 +187,7 @@ class Framing:
         is_orthographic = context.get(prim, "projection") == "orthographic"
         near, far = self._clipping(prim)
         refuse_own_controls(context, prim, CAMERA)
+        refuse_back_plates(context, prim, is_in_use=True)
         behind = min(near, 0) if is_orthographic else 0  # Such a camera sees what is behind it.
 
         aperture = _aperture_at(prim, context.time)
