@@ -196,6 +196,15 @@ class NothingToActOn(SwitchTest):
         self.assert_refused(stage("arnold:imager_exposure"), "outputs", "arnold:driver_exr:input")
 
 
+class Integrators(SwitchTest):
+    def test_one_that_the_settings_point_to_must_trace_paths(self):
+        def stage(kind):
+            return self.front(card("wall"), prim(kind, "integrator"), settings("rel ri:integrator = </integrator>"))
+
+        self.shot(stage("PxrPathTracer"))
+        self.assert_refused(stage("PxrOcclusion"), "outputs", "ri:integrator")
+
+
 class AllowingByName(SwitchTest):
     def test_a_name_lets_nothing_else_of_its_kind_pass(self):
         spread, roundness = "float primvars:arnold:spread = 0.5", "float primvars:arnold:roundness = 1"

@@ -70,7 +70,7 @@ OF_SETTINGS = {
     """,
     "ri:": """
         limits:* lpe:* osl:* searchpath:* statistics:* stats:* checkpoint:* dice:* deep:* user:* stitch:* ribparse:* xpu:*
-        displayDriver:* displayChannel:* productType productName frame variant integrator integrator:Pxr* xpuvariant xpudevices
+        displayDriver:* displayChannel:* productType productName frame variant integrator:Pxr* xpuvariant xpudevices
         hider:minsamples hider:maxsamples hider:minextrasamples hider:incremental hider:jitter hider:darkfalloff hider:decidither
         hider:exposurebracket hider:pixelfiltermode hider:sampleoffset hider:samplestride hider:bluenoise hider:adaptall hider:geomShadowTermBias
         shade:debug shade:incorrectCurveBias shade:incorrectPointOpacityCalculation shade:roughnessmollification shade:shadowBumpTerminator

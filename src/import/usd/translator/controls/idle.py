@@ -39,11 +39,12 @@ class Get(Protocol):
     def type_name(self) -> str: ...
 
     def shaders_at(self, path: str) -> list[str]:
-        """The ids of the shaders that feed the graph at a path."""
+        """The ids of the shader at a path, and of those that feed it. RenderMan's may be the types of their prims."""
 
 
 Test = Callable[[Any, Get], bool]
 WHITE, BLACK = (1, 1, 1), (0, 0, 0)
+PATH_TRACERS = ("PxrPathTracer", "PxrUnified", "PxrVCM")
 
 
 def is_close(value: Any, other: Any) -> bool:
@@ -317,7 +318,8 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
         **_all("", "karma:global:enable_dof moonray:sceneVariable:enable_dof", 1),
         "ri:Ri:CropWindow": ((0, 1, 0, 1),),
         "ri:Ri:ScreenWindow": ((-1, 1, -1, 1),),
-        "ri:integrator:name": ("PxrPathTracer", "PxrUnified", "PxrVCM"),
+        "ri:integrator:name": PATH_TRACERS,
+        "ri:integrator": (lambda path, get: all(name.startswith(PATH_TRACERS) for name in get.shaders_at(str(path))),),
     },
 }
 

@@ -103,7 +103,8 @@ class Surroundings:
         names = []
         for one in paths:
             if node := self._context.stage.find(one):
-                names.append(self._context.get(node, "info:id"))
+                kind = node.GetTypeName()
+                names.append(self._context.get(node, "info:id") or (kind if kind.startswith("Pxr") else None))
                 sources = (source.GetPrimPath() for port in node.GetAuthoredAttributes() for source in port.GetConnections())
                 paths += [source for source in dict.fromkeys(sources) if source not in paths]
         return list(filter(None, names))

@@ -18,8 +18,8 @@ HARMLESS = re.compile(
     r"|arnold:\S+ (aov_)?id\d"  # Values for outputs, which are refused where they are asked for.
     r"|(UsdPreviewSurface|gltf_pbr) occlusion"  # The paths find it.
     r"|UsdPreviewSurface (specular|excludeFromWhiteMode|enable_opacity|enable_specular_transmission)"  # Exporters' notes.
-    # Which corners Arnold cuts, and how it finds a level of a texture.
-    r"|arnold:\w+_surface (caustics|exit_to_background|internal_reflections|subsurface_type)|arnold:image (mipmap_bias|autotx)"
+    # Which corners Arnold cuts, and how it prepares a texture.
+    r"|arnold:\w+_surface (caustics|exit_to_background|internal_reflections|subsurface_type)|arnold:image (autotx|color_family)"
     r"|UsdUVTexture\S* minFilter|gltf_pbr thickness"  # A viewport's guesses at what a ray finds.
     r"|MayaND_fileTexture (uvCoord|colorSpace)"  # They repeat those of the image node.
     r"|time fps|gltf_colorimage operationorder"  # MaterialX declares them, and does not use them.
@@ -30,6 +30,7 @@ HARMLESS = re.compile(
 # The values at which an input does nothing, for those that no definition of MaterialX's declares.
 DEFAULTS: dict[str, tuple[Any, ...]] = {
     "disable": (0,),
+    "mipmap_bias": (0,),
     "isSRGB": ("auto",),
     "magFilter": ("linear",),
     "filtertype": ("linear", "cubic"),
