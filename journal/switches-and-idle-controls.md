@@ -1,5 +1,7 @@
 # Telling switches from effort, and allowing one control
 
+**Topic:** Importing and baking. **Question:** When is a control only a measure of effort, or without effect? **Answer:** That depends on its value and on what the whole stage has, and `--allow` takes its name. **Key number:** -
+
 **Decision:** a control is judged by its value and by what the whole stage has, and `--allow` takes its name. **Date:** 2027-01-10. **Status:** adopted.
 
 ## The problem

@@ -15,6 +15,15 @@ SMOOTH = "float specular_roughness = 0"
 NO_BASE = f"color3f base_color = {BLACK}", SMOOTH
 MATTE = "float specular = 0", "float specular_weight = 0"
 
+# Some cases give an input under the names of both models, and each surface takes its own.
+ONLY_OF_OPEN_PBR = {"specular_weight", "transmission_weight", "geometry_thin_walled"}
+ONLY_OF_THE_OTHERS = {"specular", "transmission", "thin_walled"}
+
+
+def inputs_for(surface, parts):
+    foreign = ONLY_OF_THE_OTHERS if surface == OPEN_PBR else ONLY_OF_OPEN_PBR
+    return [part for part in parts if not part.startswith("def ") and part.split()[1] not in foreign]
+
 
 def sun(direction):
     return [{"type": "distant", "direction": direction, "irradiance": math.pi}]
@@ -37,7 +46,7 @@ class SurfaceTest(MaterialTest):
     def assert_seen(self, cases, lights=SKY, tolerance=0.004):
         """Each case is a surface's id, its inputs and any nodes, and last the colour that it has face on."""
         looks = [
-            material(f"m{i}", surface, *(part for part in parts if not part.startswith("def ")),
+            material(f"m{i}", surface, *inputs_for(surface, parts),
                      nodes=[part for part in parts if part.startswith("def ")])
             for i, (surface, *parts, _) in enumerate(cases)
         ]  # fmt: skip
@@ -275,6 +284,8 @@ class Closures(SurfaceTest):
         stage = self.row_of(material("m0", CLOSURES, "token bsdf <- top.out", "float opacity = 0", nodes=nodes))
         stage.write_text(stage.read_text().replace("(\n", '(\ndoc = "Blender v4.5.0"\n', 1))
         self.assert_row(self.render(stage, lights=sun([0, 0, -1]), spp=4096).rgb, [(0.75, 0, 0)], tolerance=0.025)
+        stage.write_text(stage.read_text().replace(str(WHITE), str(GREEN)))
+        self.assert_refused(stage, "materials", "the tint of Blender's Transparent shader")
 
 
 class Mixtures(SurfaceTest):

@@ -230,6 +230,8 @@ def _facets(node: Shader) -> Surface:
 
 def _diffuse(_: _Reader, node: Shader) -> Closure:
     if node.is_from_blender and node.input("roughness") is None:
+        if not is_constant(node.input("color", 1), 1):
+            node.unsupported("materials", "the tint of Blender's Transparent shader is left out")
         return {"hole": Layer(values.ONE, {})}
     roughness = node.input("roughness", 0)
     if not node.category.startswith("oren_nayar") and not is_constant(roughness, 0):
