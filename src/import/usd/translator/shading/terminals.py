@@ -72,7 +72,7 @@ def shaders_of(material: UsdShade.Material, network: Network, terminal: str) -> 
     if material.GetPath() not in network.checked:
         network.checked.add(material.GetPath())
         check_material(network.context, material.GetPrim())
-    shaders = {}
+    shaders: dict[str, Shader] = {}
     # A surfacematerial node at the surface's output may have the other terminals too.
     for name in dict.fromkeys((terminal, "surface")):
         for context, output in terminal_outputs(material, name).items():
