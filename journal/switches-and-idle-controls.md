@@ -25,3 +25,4 @@ The only way past a false refusal was to allow its kind, which also let the true
 A scene still records only kinds and their counts, so no stored format changed.
 
 No other renderer was run. The names and their meanings are from exported files, from the sources of arnold-usd and hdMoonray, and from public descriptions of Karma's properties.
+The cost and the count of public files are in [the entry on inputs and schemas](unread-inputs-and-schemas.md).

@@ -180,7 +180,7 @@ class MaterialX(MaterialTest):
         sun = [{"type": "distant", "direction": [0.3, 0, -1], "irradiance": 1}]
         rows = []
         for surface, (base, metal, rough, coat, coat_rough) in names.items():
-            common = [f"color3f {base} = {color}", "float coat_ior = 1.5", "float coat_darkening = 0"]
+            common = [f"color3f {base} = {color}", *(["float coat_ior = 1.5", "float coat_darkening = 0"] if surface == OPEN_PBR else [])]
             variations = [
                 [f"float {rough} = 0.4"],
                 [f"float {rough} <- map.g"],
@@ -280,7 +280,7 @@ class MaterialX(MaterialTest):
                 self.assertEqual(self.warnings, [])
 
     def test_sheen_anisotropy_and_absorption_are_what_a_shot_would_set(self):
-        metal = "float base_metalness = 1", "float metalness = 1", "float specular_roughness = 0.3"
+        rough = "float specular_roughness = 0.3"
         glass = "float transmission_weight = 1", "float specular_roughness = 0"
         cases = [
             (
@@ -291,13 +291,13 @@ class MaterialX(MaterialTest):
             ),
             (
                 STANDARD,
-                metal,
+                ["float metalness = 1", rough],
                 ["float specular_anisotropy = 0.75", "float specular_rotation = 0.875"],
                 {"anisotropy": 0.75, "anisotropy_rotation": 45, "roughness": 0.3 * (17 / 8) ** 0.25},
             ),
             (
                 OPEN_PBR,
-                metal,
+                ["float base_metalness = 1", rough],
                 ["float specular_roughness_anisotropy = 0.75", "float3 geometry_tangent = (1, 1, 0)"],
                 {"anisotropy": 0.75, "anisotropy_rotation": 45},
             ),
