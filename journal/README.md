@@ -138,10 +138,12 @@ the commits that it cites.
 |---|---|---|---|
 | [area-beams](area-beams.md) | How are cones, profiles and images on area lights sampled? | By the shape or by the beam, whichever looks smaller. | A deviation of under 0.4 of the mean, down from 2.6 |
 | [camera-keys](camera-keys.md) | How does a camera follow its course within the shutter? | By keys where a straight line is furthest from it. | 31 keys at most |
+| [closest-sample](closest-sample.md) | How does a depth come from one sample, and stay exact on a farm? | Each pixel keeps the least of its hits, in an order that takes in every stored value. | 0.4% more instructions |
 | [cost-of-a-path](cost-of-a-path.md) | What is left when the profile of shading is flat? | Waits for memory, copies of records, and work done a lane at a time. | All but casting takes 0.65 to 0.74 of the time |
 | [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals. | Seams under one level of 255, with 80 pixels of overlap |
 | [depth-by-kind](depth-by-kind.md) | How can a path have hundreds of vertices without paying credit for them? | They spend 65,536ths of its last credit. | A path starts with 18 credits, and not 594 |
 | [eight-hits-at-once](eight-hits-at-once.md) | Can shading use SIMD and keep its bits? | Yes, with one hit in each lane. | Whole frames 1.22 to 1.30 times as fast |
+| [film-parts](film-parts.md) | Where does a pixel keep what is not a sum? | In a list of parts behind one interface, which no other code names. | 21 files named Cryptomatte's counts, and now 3 do |
 | [fireflies](fireflies.md) † | How are fireflies removed? | By a clamp, and by regularization. | The waterfront loses 4.4% of its light |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |
@@ -226,6 +228,7 @@ the commits that it cites.
 | [newcomer-check](newcomer-check.md) | Can a newcomer find the way from the README to the code? | Yes, but the two journeys had gaps, and some headers promised too much. | Ten behaviours were each found in 2 to 7 files |
 | [simulator](simulator.md) † | How are rare combinations of faults found? | The real roles run on a seeded clock, network and disk. | 10,000 seeds are 198 simulated hours |
 | [spin-models](spin-models.md) | Is every order of events safe? | Small Spin models are searched exhaustively. | 3.0 M states in the largest |
+| [streams-of-chance](streams-of-chance.md) | How can a role change without failing simulated tests by luck? | Each source of chance has a stream of its own, and scripted tests order fixed frames. | 0 of 756 reshuffled runs fail, for 4 of 530 |
 | [the-pages-checked](the-pages-checked.md) | Do the faults that a review found in the two web pages still show? | No, though for three the page only says what it has not done. | 24 faults, each with a test in Chromium |
 | [weakened-checks](weakened-checks.md) | What did the tests that were weakened after a failure hide? | Each was judged again, and put back or replaced where it was weaker. | Three bugs, of which two are fixed |
 

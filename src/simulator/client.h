@@ -23,12 +23,14 @@ class Client {
  private:
   struct Call;
 
+  void seek_the_leader(const std::string& url);
   void hand_over(Machine& machine, const std::shared_ptr<Call>& call);
   void finish(Call& call, pb::ApiResponse response);
 
   Timeline& timeline_;
   Farm& farm_;
   const std::string name_;
+  RandomStream random_ = timeline_.timing_stream("client " + name_);
   Listener witness_;
   Machine* coordinator_ = nullptr;
 };
