@@ -143,6 +143,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`--allow motion` for a shot's shutter left no `ferry:allowed`](allowed-shutter-leaves-no-trace.md)
 - [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md)
 - [The API took an override of a material that the scene lacked, and changed nothing](api-ignores-unknown-material.md)
+- [Applied schemas that change a picture are dropped](applied-schemas-are-dropped.md)
 - [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
 - [A leader on a former copy of the store acknowledged a backup that was only there](backup-goes-to-a-former-copy.md)
@@ -196,6 +197,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The doctor passes a coordinator that cannot start](doctor-passes-nodes-that-cannot-start.md)
 - [The doctor tries the store only from the leader](doctor-passes-unreachable-store.md)
 - [`link/../x` was taken for another file](dots-after-a-link.md)
+- [Every level of detail is drawn at once](every-level-of-detail-is-drawn.md)
 - [A set that only glows got the default lights while the glow was off](faded-glow-turns-default-lights-on.md)
 - [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
 - [A far camera saw a glowing surface through what covered it](far-camera-sees-through-covers.md)
@@ -301,6 +303,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`geomcolor` ignores its `index`](materialx-later-geomcolor-is-the-first.md)
 - [An override of a node in a .mtlx file is lost](materialx-node-override-lost.md)
 - [Some MaterialX nodes gave other values than MaterialX's own library](materialx-nodes-differ.md)
+- [A number in a .mtlx file is read in part](materialx-numbers-read-in-part.md)
 - [What Ferry does not read of a .mtlx file passes in silence](materialx-unread-parts-pass.md)
 - [A volume's material in a .mtlx file is lost](materialx-volume-material-lost.md)
 - [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
@@ -375,6 +378,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A save of the shot file in mid-sequence changed the later frames](sequence-rereads-shot.md)
 - [A sequence took up a new layer that hid one on the search path](sequence-takes-up-a-new-layer.md)
 - [Links after the sixteenth were dropped, and a link to a part was widened to its instance](seventeenth-link-lights-everything.md)
+- [A shader's inputs in a USD layer are not checked](shader-inputs-pass-unread.md)
 - [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md)
 - [`--threads` decided whether an instancer was seen](shared-prototype-takes-first-visibility.md)
 - [A sharp frame of a stage with no shutter has no motion vectors](sharp-frame-has-no-vectors.md)
@@ -863,6 +867,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A shot that named no object of its scene was acknowledged, and then failed](unknown-object-is-acknowledged.md)
 - [A glTF animation that was left out was refused as `motion`](unplayed-gltf-animation-is-refused.md)
 - [A source that could not be pushed blocked Save](unpushed-source-blocks-save.md)
+- [A shape that no ray sees is refused for its material](unseen-shapes-are-refused.md)
 - [A viewer could not fetch a Cryptomatte that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md)
 - [`ferry render` passes `--memory` with a volume that is larger than that](volume-passes-memory.md)
 - [`--vouch` by root said that it had worked, and the farm stayed down](vouch-as-root-does-nothing.md)
