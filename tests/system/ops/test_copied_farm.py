@@ -1,6 +1,5 @@
 """A copy of a farm's folder does not share the original's store."""
 
-import json
 import shutil
 import subprocess
 

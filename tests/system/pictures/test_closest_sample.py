@@ -4,6 +4,7 @@ import base64
 import json
 
 import numpy
+
 from farm import SharedFarmTest
 from harness import read_exr
 from made_scenes import Gltf, MadeSceneTest, camera, cube, lambert, rotate, scale, square, translate
