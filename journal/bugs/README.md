@@ -56,6 +56,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A member whose store was damaged while it ran gave wrong records](etcd-store-damaged-while-running.md)
 - [`farm up --dir` cut a user's logs](farm-up-cuts-user-logs.md)
 - [`farm up` overwrote a user's files named `identity` and `copies`](farm-up-overwrites-a-users-files.md)
+- [Tasks of one frame each overwrote one file](frame-tasks-overwrite-one-file.md)
 - [A domain's last worker was called safe to stop if its disk was full](full-worker-is-drained-from-its-domain.md)
 - [A file that had failed its check came back after a power loss, and counted as a copy](garbled-file-comes-back.md)
 - [A local farm that goes back to 289be607 and forward again forgets `--copies 3`](going-back-forgets-copies.md)
@@ -121,6 +122,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One small disk in a rack stopped all repairs](small-disk-stops-repairs.md)
 - [A standby with a former `--store` moves the farm back when it is elected](standby-moves-the-store-back.md)
 - [`--stats` replaced a pipe, a device or the image](stats-replaces-special-file.md)
+- [`--supersede` cancelled the shot of another folder](supersede-cancels-another-folders-shot.md)
 - [`--supersede` cancelled a job on another name](supersede-cancels-another-name.md)
 - [`--supersede` cancelled the frame of another file of the same name](supersede-cancels-another-source.md)
 - [`--supersede` cancelled the frame of another `--time`](supersede-cancels-another-time.md)
