@@ -14,6 +14,6 @@ was named `f.%04d.exr`. So did `$F4` and `<F4>`, a single `#` with `--time`, any
 
 A folder that exists as it is written used to keep its name always. A script that runs `mkdir -p` on the pattern's own folder makes just such a folder, so it is now numbered all the same if the file's name has no pattern.
 
-**Test.** `tests/system/pictures/test_frame_patterns.py`, whose five tests were seen to fail without the fix, and `tests/base/frame_pattern_test.cpp`.
+**Test.** `tests/system/pictures/test_frame_patterns.py`, whose tests of patterns were seen to fail without the fix, and `tests/base/frame_pattern_test.cpp`.
 
 **Cost.** A name such as `a%d.exr` can no longer be written as it stands. Common names with these marks, such as `take#2`, `icon@2x` and `my%20dog`, are still text.

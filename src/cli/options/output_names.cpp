@@ -36,7 +36,7 @@ std::string numbered(const std::string& path, OutputFrame frame) {
     const bool is_a_folders_name = std::next(part) != parts.end() &&
                                    (!needs_a_folder || pattern.is_doubtful()) &&
                                    std::filesystem::is_directory(whole / *part, ignored);
-    if (!pattern.has_place() || is_a_folders_name) {
+    if (!pattern.has_place() || is_a_folders_name || (!frame && pattern.is_doubtful())) {
       whole /= *part;
     } else if (frame) {
       whole /= pattern.at(*frame);

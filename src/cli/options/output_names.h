@@ -12,7 +12,7 @@ using OutputFrame = std::optional<double>;
 
 // Returns the path with the frame's number in each of its places. A folder that exists as it is
 // written keeps its name, unless that would send every frame to one file. Throws BadInput if the
-// path has a place and there is no frame.
+// path has a place and there is no frame, except that a single # or @ is then text.
 std::string numbered(const std::string& path, OutputFrame frame);
 
 // Throws now what would otherwise be found only after a frame is rendered. Either name may be

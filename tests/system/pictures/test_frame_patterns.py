@@ -48,10 +48,14 @@ class FramePatterns(FarmTest):
             self.ferry("render", *self.order, "--time", 1, "-o", output)
         self.assertEqual([self.names_in(folder) for folder in ("%04d", "0001", "C#")], [set(), {"f.exr"}, {"f.exr"}])
 
+    def test_a_single_mark_is_text_when_there_is_no_frame(self):
+        self.ferry("render", *self.order, "-o", "take#.exr")
+        self.assertIn("take#.exr", self.names_in("."))
+
     def test_a_pattern_with_no_frame_is_refused_before_any_work(self):
         self.start_farm(2)
         commands = [("render", *self.order), ("submit", *self.order), ("wait", 1), ("refine", 1, "--spp", 2)]
-        for pattern in ("%04d", "$F", "<F4>", "#"):
+        for pattern in ("%04d", "$F", "<F4>", "##"):
             for command in (*commands, ("preview", 1), ("bake", "set.pbrt"), ("generate", "harbor")):
                 self.assert_fails([*command, "-o", f"f.{pattern}.exr"], "no number to put")
             for command in commands:
