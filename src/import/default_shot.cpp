@@ -173,6 +173,16 @@ Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const s
     shot.lights = studio_lights(shot.camera);
     warnings.warn(file, kNoLightWarning);
   }
+  // It is no error, since a layer may be only a sky, and all that a frame has may be hidden just
+  // then.
+  const auto is_in_the_world = [](const RegionSummary& region) {
+    return region.prototype == 0 && !std::ranges::all_of(region.boxes, &Box::empty);
+  };
+  if (std::ranges::none_of(scene.whole.regions, is_in_the_world)) {
+    warnings.warn(file,
+                  fmt::format("{} has no geometry to render, so only its sky and lights can show",
+                              imported.is_animated ? "a frame of the scene" : "the scene"));
+  }
   return shot;
 }
 
