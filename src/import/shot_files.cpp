@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "base/system/file_versions.h"
 #include "base/system/stamp.h"
 #include "import/ies_file.h"
 #include "import/image_file.h"
@@ -45,6 +46,7 @@ std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base
 }
 
 ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path& base) {
+  const FileVersions::Aside aside;
   Stamps stamps;
   for (const std::string* path : paths_in(shot)) stamps.try_emplace(base / *path);
   for (auto& [file, stamp] : stamps) stamp = Stamp::of_file(file).exact;
@@ -71,6 +73,7 @@ ShotFileCache::Blobs ShotFileCache::load(Shot& shot, const std::filesystem::path
 }
 
 bool ShotFileCache::poll() {
+  const FileVersions::Aside aside;
   bool has_changed = false;
   for (auto& [file, known] : watched_) {
     const uint64_t stamp = Stamp::of_file(file).exact;

@@ -3,6 +3,7 @@
 #include <optional>
 
 #include "base/error.h"
+#include "base/system/file_versions.h"
 #include "import/parse_number.h"
 
 namespace ferry {
@@ -25,6 +26,7 @@ std::optional<std::pair<std::string, std::string>> split_name(const fs::path& pa
 
 std::map<UdimNumber, fs::path> list_tiles(const fs::path& path) {
   const auto [before, after] = split_name(path).value();
+  FileVersions::note_family({path.parent_path() / before, after});
   std::map<UdimNumber, fs::path> tiles;
   std::error_code error;
   for (fs::directory_iterator entry(path.parent_path() / ".", error), end; entry != end;
@@ -45,8 +47,11 @@ std::map<UdimNumber, fs::path> list_tiles(const fs::path& path) {
 bool names_udim_set(const fs::path& path) { return split_name(path).has_value(); }
 
 bool file_or_set_exists(const fs::path& path) {
+  if (names_udim_set(path)) return !list_tiles(path).empty();
   std::error_code ignored;
-  return names_udim_set(path) ? !list_tiles(path).empty() : fs::exists(path, ignored);
+  const bool exists = fs::exists(path, ignored);
+  if (!exists) FileVersions::note_missing(path);
+  return exists;
 }
 
 std::map<UdimNumber, fs::path> find_udim_tiles(const fs::path& path) {

@@ -7,11 +7,12 @@
 #include <functional>
 #include <map>
 #include <set>
+#include <vector>
 
 namespace ferry {
 
-// Holds several readings of a source, such as the frames of a sequence, to one version of each of
-// its files.
+// The files that a source was read from, each with the version that was read. It holds the frames
+// of a sequence to one version of each, and tells `ferry live` when to read its source again.
 class FileVersions {
  public:
   struct Version {
@@ -23,21 +24,53 @@ class FileVersions {
     friend bool operator==(const Version&, const Version&) = default;
   };
 
+  // The tiles of a UDIM set: all the files whose paths have a tile's number between these parts.
+  struct Family {
+    std::filesystem::path start;
+    std::string ending;
+
+    friend auto operator<=>(const Family&, const Family&) = default;
+  };
+
+  // While this lives, what its thread reads is no part of any source.
+  class Aside {
+   public:
+    Aside();
+    ~Aside();
+    Aside(const Aside&) = delete;
+    Aside& operator=(const Aside&) = delete;
+  };
+
   // Every file that is stamped (stamp.h) or noted while `read` runs, on any thread, is one of the
-  // source's. Throws BadInput if any of them so far is no longer as it was first read. One that is
-  // gone has done no harm. It also throws for one that has been saved since the first call under
-  // the name of one that an earlier call read, since it may hide that on a search path.
-  // Only one call may be under way in a process.
+  // source's, even if `read` throws. Only one call may be under way in a process.
+  void record(const std::function<void()>& read);
+  // Records, and then throws BadInput if any file so far is no longer as it was first read. One
+  // that is gone has done no harm. It also throws for one that has been saved since the first call
+  // under the name of one that an earlier call read, since it may hide that on a search path.
   void watch(const std::function<void()>& read);
 
-  // It does nothing unless a reading is being watched.
+  // Whether a file has been saved, replaced or removed since it was read, or one that was
+  // missing has appeared, or a family has other members.
+  bool is_out_of_date() const;
+  // Also heeds the files of an earlier reading, as they are now.
+  void heed_files_of(const FileVersions& earlier);
+
+  // These do nothing unless a reading is being recorded.
   static void note(const std::filesystem::path& path, Version version);
+  static void note_missing(const std::filesystem::path& path);
+  static void note_family(const Family& family);
 
  private:
+  using Families = std::map<Family, std::vector<std::filesystem::path>>;
+
+  static Families with_present_members(Families families);
+
   std::chrono::system_clock::time_point began_;
   std::map<std::filesystem::path, Version> first_read_;
-  std::map<std::filesystem::path, Version> newly_read_;  // In the call that is under way.
+  std::map<std::filesystem::path, Version> newly_read_;  // Since `watch` last checked.
   std::set<std::string> names_;                          // Of `first_read_`, without their folders.
+  std::set<std::filesystem::path> missing_;
+  Families families_;
 };
 
 }  // namespace ferry

@@ -43,7 +43,10 @@ Stamp Stamp::of_file(const std::filesystem::path& path) {
   const std::filesystem::path absolute = std::filesystem::absolute(path, error).lexically_normal();
   // NFS may answer `stat` from its cache for a minute after an edit, but asks its server at `open`.
   const int descriptor = error ? -1 : ::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-  if (descriptor < 0) return {};
+  if (descriptor < 0) {
+    FileVersions::note_missing(path);
+    return {};
+  }
   const File file(path, descriptor);
   struct stat status {};
   if (::fstat(descriptor, &status) != 0) return {};

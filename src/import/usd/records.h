@@ -23,6 +23,7 @@
 //   instance_table  primvars of instances, which have a `first_number` in it     materials.h
 //   question    something that the translator waits to be told                   questions.h
 //   glow        a `frame`, for Roster::add_glow_frame
+//   file        a `path` that was read or looked for, for FileVersions
 //   warning     a `text`
 //   unsupported a `text`, and `what`, which is the name of a kind in ../unsupported.h
 //   error       a `text`; the stream ends here

@@ -16,6 +16,18 @@
 namespace ferry::usd {
 namespace {
 
+// A record of the kind "file" tells of one that was read, of a UDIM set, or of one that is missing.
+void note_source_file(const Json& file) {
+  const std::filesystem::path path = file["path"].text();
+  if (file["size"]) {
+    FileVersions::note(path, {file["size"].integer(), file["written"].integer()});
+  } else if (file["ending"]) {
+    FileVersions::note_family({path, file["ending"].text()});
+  } else {
+    FileVersions::note_missing(path);
+  }
+}
+
 constexpr uint64_t kRunMemory = 8 * kMegabyte;  // For the triangles on their way to the sink.
 
 // Runs `work`, and starts the message of a BadInput with `place` unless it has that already.
@@ -86,8 +98,7 @@ class StreamReader {
     } else if (kind == "glow") {
       roster_.add_glow_frame(record.fields()["frame"].number());
     } else if (kind == "file") {
-      const Json file = record.fields();
-      FileVersions::note(file["path"].text(), {file["size"].integer(), file["written"].integer()});
+      note_source_file(record.fields());
     } else if (kind == "warning") {
       warnings_.warn(record.place(), record.fields()["text"].text());
     } else if (kind == "unsupported") {

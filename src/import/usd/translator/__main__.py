@@ -19,6 +19,7 @@ def main():
     from sharing.processes import end_with_parent
 
     end_with_parent()
+    from composition.changes import note_failure, report_files
     from request import Request
     from stream import StageError, Stream, blaming
     from translation import translate
@@ -36,6 +37,8 @@ def main():
         with blaming("cannot be read"):
             translate(Request(**json.loads(sys.argv[1])), stream)
     except StageError as error:
+        note_failure(str(error))
+        report_files(stream)
         stream.write("error", text=str(error))
     output.flush()
     os._exit(0)  # Taking a large stage apart would only cost time.

@@ -101,7 +101,7 @@ class Stream:
 
     @contextlib.contextmanager
     def muted(self) -> Iterator[None]:
-        """Meanwhile only questions are written."""
+        """Meanwhile only questions and files are written."""
         self._is_muted = True
         try:
             yield
@@ -110,7 +110,7 @@ class Stream:
 
     def write(self, kind, **fields):
         """Each numpy array among the fields, however deep, goes to the body as it is."""
-        if self._is_muted and kind != "question":
+        if self._is_muted and kind not in ("question", "file"):
             return
         arrays = []
         size = 0

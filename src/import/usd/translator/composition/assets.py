@@ -7,6 +7,8 @@ import re
 
 from pxr import Ar, Sdf, Usd
 
+from composition.changes import note_missing, note_tiles
+
 UDIM_MARK = re.compile(r"<UDIM>|<udim>|%\(UDIM\)d|<UVTILE>|<uvtile>")
 FRAME_MARK = re.compile(r"\{(0\d)?frame}")  # MaterialX's, with its padding.
 FIRST_TILE = 1001
@@ -46,6 +48,7 @@ def locate_image(context, attribute):
         label = f"{layer.defaultPrim} {label}".strip()
     searched = _at_frame(context, attribute.GetCustomDataByKey(NAME_TO_SEARCH) or "").replace("\\", "/") if layer.anonymous else None
     if UDIM_MARK.search(asset.path):
+        note_tiles(asset.path, layer.realPath, UDIM_MARK)
         if paths := _find_tiles(layer, asset.path) or (searched and _find_tiles(layer, searched)):
             name = stage.names.of(tuple(paths.values()), label)
             tiles = [{"number": tile, "name": f"{name} {tile}", **locate(paths[tile])} for tile in paths]
@@ -57,7 +60,9 @@ def locate_image(context, attribute):
 
 
 def with_slashes(asset: Sdf.AssetPath, attribute: Usd.Attribute, time: Usd.TimeCode) -> Sdf.AssetPath:
-    """In the place of backslashes, which tools on Windows write, unless those lead to a file."""
+    """In the place of backslashes, which tools on Windows write, unless those lead to a file. It notes a file that is missing."""
+    if asset.path and not asset.resolvedPath and not UDIM_MARK.search(asset.path):
+        note_missing(asset.path, _layer_with_value(attribute, time).realPath)
     if asset.resolvedPath or "\\" not in asset.path:
         return asset
     path = asset.path.replace("\\", "/")

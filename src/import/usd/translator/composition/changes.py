@@ -1,4 +1,4 @@
-"""Files that change while a stage is read.
+"""Files that change while a stage is read, and the list of them by which Ferry notices later changes.
 
 USD opens a file by itself, in any of the translator's processes, and again when a payload is loaded again. So no
 reading can be stamped beforehand. But if no file has changed since the translator began, all readings agree.
@@ -6,18 +6,21 @@ reading can be stamped beforehand. But if no file has changed since the translat
 
 import functools
 import os
+import re
 import stat
 import time
 
-from pxr import Ar
+from pxr import Ar, Sdf
 
-from stream import StageError
+from stream import StageError, Stream
 
 TICK = 10_000_000  # In nanoseconds. A file's times may be so far behind the clock.
 BEGAN = time.time_ns() - TICK
+ASSET_IN_TEXT = re.compile(r"@([^@]*?)(?::SDF_FORMAT_ARGS:[^@]*)?@")
 
 _first_seen: dict[str, tuple[int, int]] = {}
 _unreported: list[dict[str, object]] = []
+_sought: set[str] = set()
 
 
 def require_unchanged(*paths: str) -> None:
@@ -29,11 +32,57 @@ def require_unchanged(*paths: str) -> None:
             raise StageError(f"{file}: changed while it was being read")
 
 
-def newly_read() -> list[dict[str, object]]:
-    """The versions of the files that were first checked since the last call, by which frames are compared."""
-    files = _unreported.copy()
+def note_missing(name: str, user: str) -> None:
+    """Notes each place where USD would look for a file that the layer at the path `user` names."""
+    for path in _places_of(name, user):
+        if path not in _sought and not os.access(path, os.R_OK):
+            _sought.add(path)
+            _unreported.append({"path": path})
+
+
+def note_tiles(name: str, user: str, mark: re.Pattern[str]) -> None:
+    """Notes each place where the tiles of a UDIM set may appear. Their numbers take the place of `mark`."""
+    for path in _places_of(name, user):
+        if path not in _sought and (found := mark.search(path)):
+            _sought.add(path)
+            _unreported.append({"path": path[: found.start()], "ending": path[found.end() :].partition("/")[0]})
+
+
+def note_complaint(text: str) -> None:
+    """Notes the missing file of one of USD's messages, which name that file first, and then the layer that names it."""
+    if names := ASSET_IN_TEXT.findall(text):
+        note_missing(names[0], names[1] if len(names) > 1 else "")
+
+
+def note_failure(text: str) -> None:
+    """Notes the files in which the fault of a stage may be mended: its open layers, and the one that the error names."""
+    paths = [layer.realPath for layer in Sdf.Layer.GetLoadedLayers() if not layer.anonymous]
+    if names := ASSET_IN_TEXT.findall(text):
+        paths += _places_of(names[0], names[1] if len(names) > 1 else "")
+    for path in filter(os.path.isfile, paths):
+        if os.access(path, os.R_OK):
+            _note_version(path, os.stat(path))
+
+
+def report_files(stream: Stream) -> None:
+    """Writes a record for each file that has been checked or noted since the last call."""
+    for file in _unreported:
+        if str(file["path"]).isprintable():
+            stream.write("file", **file)
     _unreported.clear()
-    return files
+
+
+def _places_of(name: str, user: str) -> list[str]:
+    """A name that starts with neither a slash nor a dot is also looked for in the working folder, and on the search path."""
+    name = Ar.SplitPackageRelativePathOuter(name)[0].replace("\\", "/")
+    folders = [os.path.dirname(Ar.SplitPackageRelativePathOuter(user)[0])]
+    if not name.startswith(("./", "../")):
+        folders += ["", *os.environ.get("PXR_AR_DEFAULT_SEARCH_PATH", "").split(os.pathsep)]
+    return sorted({os.path.abspath(os.path.join(folder, name)) for folder in folders})
+
+
+def _note_version(path: str, status: os.stat_result) -> None:
+    _unreported.append({"path": path, "size": status.st_size, "written": status.st_mtime_ns % 2**52})
 
 
 def _has_changed(path: str, follows: bool) -> bool:
@@ -47,8 +96,8 @@ def _has_changed(path: str, follows: bool) -> bool:
     # A time in the future is that of a file server whose clock is ahead, and tells nothing.
     if may_be_new and BEGAN <= status.st_ctime_ns <= time.time_ns():
         return True
-    if follows and key not in _first_seen and path.isprintable():
-        _unreported.append({"path": path, "size": status.st_size, "written": status.st_mtime_ns % 2**52})
+    if follows and key not in _first_seen:
+        _note_version(path, status)
     return _first_seen.setdefault(key, stamp) != stamp
 
 

@@ -5,6 +5,8 @@ import re
 
 from pxr import Ar
 
+from composition.changes import note_missing
+
 FRAME_NUMBER = re.compile(r"(#+)(?:\.(#+))?(?=[^/]*$)")
 
 
@@ -20,6 +22,8 @@ def missing_clip(prim, time):
         fields = sets.get(name, {})
         manifest = fields.get("manifestAssetPath")
         if manifest and manifest.path and not manifest.resolvedPath:
+            for spec, _ in specs_with_clips(prim):
+                note_missing(manifest.path, spec.layer.realPath)
             return manifest.path
         needs = ("primPath", "active") if "assetPaths" in fields else ("primPath",)
         if fields.get("assetPaths", fields.get("templateAssetPath")) and not all(map(fields.get, needs)):
@@ -30,6 +34,7 @@ def missing_clip(prim, time):
             if "templateAssetPath" in spec.GetInfo("clips").get(name, ()):
                 for file in _files_of_template(fields, offset.GetInverse() * time):
                     if not Ar.GetResolver().Resolve(spec.layer.ComputeAbsolutePath(file)):
+                        note_missing(file, spec.layer.realPath)
                         return file
                 break
     return None

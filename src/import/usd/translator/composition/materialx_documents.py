@@ -10,7 +10,7 @@ from xml.etree import ElementTree
 
 from pxr import Ar
 
-from composition.changes import require_unchanged
+from composition.changes import note_missing, require_unchanged
 from composition.materialx_xml import parse_document
 from stream import StageError, blaming
 
@@ -88,9 +88,11 @@ def _read(path: str, depth: int) -> Element:
     if not asset and depth > 0 and LIBRARY.search(path):
         return document
     if not asset or depth > DEEPEST_INCLUDE:
+        note_missing(path, "")
         raise ValueError(f"cannot include {path}")
-    root = parse_document(bytes(asset.Read(asset.GetSize(), 0)) if asset.GetSize() else b"")
+    text = bytes(asset.Read(asset.GetSize(), 0)) if asset.GetSize() else b""
     require_unchanged(path)
+    root = parse_document(text)
     document.setSourceUri(path)
     for include in [child for child in root if child.tag == INCLUDE]:
         root.remove(include)

@@ -6,7 +6,7 @@ import re
 from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.arcs import ArcMender
-from composition.changes import newly_read, require_unchanged
+from composition.changes import note_complaint, report_files, require_unchanged
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
 from composition.names import Names
@@ -203,8 +203,7 @@ class Stage:
         require_unchanged(*paths)
         for path in paths:
             self.packages.require_whole(path)
-        for file in newly_read():
-            self._stream.write("file", **file)
+        report_files(self._stream)
 
     def forget_complaints(self):
         """Those about what the frame does not use."""
@@ -232,6 +231,7 @@ class Stage:
         if not (complaints := self._diagnostics.TakeUncoalescedDiagnostics()):
             return []
         for text in sorted(filter(LOST_CLIP.search, map(_text_of, complaints))):
+            note_complaint(text)
             self.lost_layers.refuse(place, "missing-files", text)
         complaints = [complaint for complaint in complaints if not LOST_CLIP.search(_text_of(complaint))]
         if of_clips := [text for text in map(_text_of, complaints) if FAULT_OF_CLIPS.search(text)]:
@@ -287,6 +287,7 @@ class Stage:
             self._take_complaints(paths[0])
         for place, text, is_fatal in sorted(map(self._explain, self.usd.GetCompositionErrors())):
             self._stream.troubles += is_fatal
+            note_complaint(text)
             if not is_fatal:
                 self._stream.warn(place, text)
             elif not self.lost_layers.note(self.usd.GetPrimAtPath(place), text):
