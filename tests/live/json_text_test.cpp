@@ -75,5 +75,50 @@ TEST(JsonText, AnyTextCanBeMadeToMeanAnyOther) {
   }
 }
 
+TEST(JsonText, AnErasedEntrysCommentsStandAboveNoOther) {
+  const std::string list = R"([  // All.
+  // Practicals.
+
+  // The key.
+  /* Warm. */ {"a": 1 /* Within. */},  // After.
+  // The fill.
+  {"b": 2}  // Last.
+])";
+  const auto without = [&](const char* path) {
+    std::string text = list;
+    erase_json_text(text, nlohmann::json::json_pointer(path), "Gone:");
+    return text;
+  };
+  EXPECT_EQ(without("/0"), R"([  // All.
+  // Practicals.
+  // The fill.
+  {"b": 2}  // Last.
+  /* Gone: */
+
+  // The key.
+  /* Warm. */ /* Within. */  // After.
+])");
+  EXPECT_EQ(without("/1"), list.substr(0, list.find(",  // After.")) + R"(  // After.
+  /* Gone: */
+  // The fill.
+  // Last.
+])");
+}
+
+TEST(JsonText, ErasingAnEntryLeavesAllTheOthers) {
+  Scribbler scribbler;
+  for (int round = 0; round < 3000; ++round) {
+    const std::string before = scribbler.document();
+    const nlohmann::json whole = parse_json_text(before);
+    for (const auto& entry : whole.items()) {
+      std::string text = before;
+      erase_json_text(text, nlohmann::json::json_pointer() / entry.key(), "Gone:");
+      nlohmann::json rest = whole;
+      rest.erase(entry.key());
+      ASSERT_EQ(parse_json_text(text), rest) << before;
+    }
+  }
+}
+
 }  // namespace
 }  // namespace ferry

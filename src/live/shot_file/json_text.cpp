@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <map>
+#include <optional>
 #include <vector>
 
 #include "base/error.h"
@@ -93,6 +94,18 @@ class Scanner {
     return comments;
   }
 
+  // The text must be only white space and comments. Returns the place of the last blank line
+  // between its comments, or else the end of its first line, or else zero.
+  size_t start_of_last_paragraph() const {
+    std::optional<size_t> start;
+    for (size_t at = 0; at < text_.size();) {
+      const size_t next = std::min(text_.find('/', at), text_.size());
+      if (std::ranges::count(between(at, next), '\n') > (start ? 1 : 0)) start = at;
+      at = next < text_.size() ? end_of_comment(next) : next;
+    }
+    return start.value_or(0);
+  }
+
  private:
   size_t end_of_comment(size_t at) const {
     return text_[at + 1] == '/' ? text_.find_first_of("\r\n", at) : text_.find("*/", at + 2) + 2;
@@ -161,15 +174,31 @@ class Layout {
 
   // The comments of an entry that is taken out stay, before whatever followed it.
   void leave_comments_of(size_t index) {
-    const Piece& piece = pieces[index];
-    std::string comments;
-    const std::string within = " " + Scanner(piece.key + piece.value).comments();
-    for (const std::string& part : {piece.before, within, piece.before_comma, piece.after})
-      append(comments, part.substr(0, part.find_last_not_of(kSpace) + 1));
+    std::string comments = comments_of(pieces[index]);
     std::string& next = index + 1 < pieces.size() ? pieces[index + 1].before : ending;
     if (comments.empty()) return;
     append(comments, next.empty() ? " " : next);
     next = std::move(comments);
+  }
+
+  // Takes out an entry, and puts its comments after all the others, under a heading. Those that a
+  // blank line sets apart from it, or that end the line of the opening bracket, are about more than
+  // the entry, and stay where they are.
+  void erase(size_t index, std::string_view heading) {
+    Piece own = pieces[index];
+    const size_t paragraph = Scanner(own.before).start_of_last_paragraph();
+    pieces[index] = {own.before.substr(0, paragraph)};
+    own.before.erase(0, paragraph);
+    leave_comments_of(index);
+    pieces.erase(pieces.begin() + static_cast<ptrdiff_t>(index));
+
+    const std::string comments = comments_of(own);
+    if (comments.empty()) return;
+    const std::string space = ending.substr(ending.find_last_not_of(kSpace) + 1);
+    ending.resize(ending.size() - space.size());
+    for (const std::string& part :
+         {fmt::format("{}/* {} */", separator_, heading), comments, space})
+      append(ending, part);
   }
 
   std::string text_of(const std::vector<Piece>& wanted) const {
@@ -194,6 +223,16 @@ class Layout {
   std::string ending;
 
  private:
+  // Returns them with the white space before and between them, and with none after.
+  static std::string comments_of(const Piece& piece) {
+    std::string comments;
+    const std::string within = " " + Scanner(piece.key + piece.value).comments();
+    for (const std::string& part : {piece.before, within, piece.before_comma, piece.after}) {
+      if (!is_blank(part)) append(comments, part.substr(0, part.find_last_not_of(kSpace) + 1));
+    }
+    return comments;
+  }
+
   // The line break and the indent, if it starts a line.
   static std::string space_before(const Piece& piece) {
     const std::string space = piece.before.substr(piece.before.find_last_not_of(kSpace) + 1);
@@ -314,14 +353,13 @@ void set_json_text(std::string& text, const Json::json_pointer& path, std::strin
   text.replace(container.value, container.end - container.value, layout.text_of(layout.pieces));
 }
 
-void erase_json_text(std::string& text, const Json::json_pointer& path) {
+void erase_json_text(std::string& text, const Json::json_pointer& path, std::string_view heading) {
   const Scanner scanner(text);
   const Entry container = scanner.find(path.parent_pointer());
   Layout layout(scanner, container);
   const auto old = std::ranges::find(layout.entries, path.back(), &Entry::key);
   FERRY_ASSERT(old != layout.entries.end());
-  layout.leave_comments_of(old - layout.entries.begin());
-  layout.pieces.erase(layout.pieces.begin() + (old - layout.entries.begin()));
+  layout.erase(old - layout.entries.begin(), heading);
   text.replace(container.value, container.end - container.value, layout.text_of(layout.pieces));
 }
 

@@ -18,8 +18,10 @@ std::string_view json_text_at(std::string_view text, const nlohmann::json::json_
 void set_json_text(std::string& text, const nlohmann::json::json_pointer& path,
                    std::string_view value);
 
-// Takes out the entry at `path`, which must exist. Its comments stay.
-void erase_json_text(std::string& text, const nlohmann::json::json_pointer& path);
+// Takes out the entry at `path`, which must exist. Its comments go to the end of its object or
+// list, after the comment `heading`, so that they do not seem to be about the next entry.
+void erase_json_text(std::string& text, const nlohmann::json::json_pointer& path,
+                     std::string_view heading);
 
 // Makes the text mean what `model` does, by changing only the values that differ. An item of a
 // list of objects keeps its comments wherever it moves (item_matching.h).

@@ -164,7 +164,7 @@ std::string without_light(std::string text, const LoadedShot& loaded, size_t ind
   if (!lights.are_listed() && !scenes_light(before, path.back(), read).is_null()) {
     set_json_text(text, path, "null");
   } else {
-    erase_json_text(text, path);
+    erase_json_text(text, path, "Of a deleted light:");
   }
   if (is_valid_shot(text, read)) return text;
 
