@@ -93,7 +93,7 @@ constexpr std::pair<std::string_view, Action> kActions[] = {
      [](Session& session, const Json& request) { session.copy_light(request.at("light")); }},
     {"delete",
      [](Session& session, const Json& request) { session.delete_light(request.at("light")); }},
-    {"final", [](Session& session, const Json&) { session.submit_final(); }},
+    {"final", [](Session& session, const Json&) { session.submit_final([] {}); }},
     {"save",
      [](Session& session, const Json& request) { session.save(request.value("name", "")); }},
     {"snapshot", [](Session& session, const Json&) { session.take_snapshot(); }},
@@ -101,6 +101,10 @@ constexpr std::pair<std::string_view, Action> kActions[] = {
                    const Json& request) { session.restore_snapshot(request.at("snapshot")); }},
     {"drop",
      [](Session& session, const Json& request) { session.drop_snapshot(request.at("snapshot")); }},
+    {"take",
+     [](Session& session, const Json& request) { session.take_offer(request.at("offer")); }},
+    {"decline",
+     [](Session& session, const Json& request) { session.decline_offer(request.at("offer")); }},
 };
 
 WebResponse answer(Session& session, const std::string& route, const Json& request) {
@@ -155,6 +159,7 @@ void LiveServer::serve(const std::string& route, const std::string& body,
   try {
     const Json request = Json::parse(body);
     if (route == "state") return await_news(request.value("after", uint64_t{0}), respond);
+    if (route == "final" && request.value("detach", false)) return send_detached_final(respond);
     response = answer(session_, route, request);
   } catch (const Json::exception& error) {
     response = refusal(400, error.what());
@@ -164,6 +169,20 @@ void LiveServer::serve(const std::string& route, const std::string& body,
     response = refusal(500, error.what());
   }
   respond([response = std::move(response)]() mutable { return std::move(response); });
+}
+
+// The page sends its requests one at a time, so an answer that waited for the farm would hold up
+// its edits. Once the request is answered, the state tells how the final has fared.
+void LiveServer::send_detached_final(const WebServer::Respond& respond) {
+  bool is_answered = false;
+  try {
+    session_.submit_final([&] {
+      is_answered = true;
+      send_state(respond);
+    });
+  } catch (const std::exception&) {
+    if (!is_answered) throw;
+  }
 }
 
 // The version is read under the lock, so a change either shows in it or finds the waiter.

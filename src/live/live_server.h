@@ -32,6 +32,7 @@ class LiveServer {
 
   WebServer::Verdict judge(const RequestHead& head);
   void serve(const std::string& route, const std::string& body, const WebServer::Respond& respond);
+  void send_detached_final(const WebServer::Respond& respond);
   void await_news(uint64_t version, const WebServer::Respond& respond);
   void send_state(const WebServer::Respond& respond);
   void release_waiters(Clock::time_point since);

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/error.h"
 #include "render/shot_text.h"
 
 namespace ferry {
@@ -13,6 +14,11 @@ struct LiveScene {
   uint64_t source = 0;
   NameList objects;
   std::set<std::string> glowing;  // The objects that are known to glow.
+};
+
+// The text needs its source to be read with other options, and that has been set going.
+struct SceneIsBeingRead : RefusedForNow {
+  using RefusedForNow::RefusedForNow;
 };
 
 // What the text of a shot file means. Its scene is part of that, since a source file is read with

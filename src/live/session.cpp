@@ -17,23 +17,13 @@ using Json = nlohmann::json;
 constexpr size_t kLongestFileName = 255;
 // The page waits for a final to be acknowledged, which may take an election.
 constexpr std::chrono::seconds kFinalPatience{15};
+constexpr std::chrono::seconds kLeaderPeriod{1};
 
 std::string first_text_of(const fs::path& file) {
   if (const fs::path folder = fs::absolute(file).parent_path(); !fs::is_directory(folder))
     throw BadInput("{} could never be saved: there is no folder {}", file.string(),
                    folder.string());
   return fs::exists(file) ? std::string(text_of(read_file(file))) : "{}\n";
-}
-
-// It may have been removed since the session began.
-void restore_folder_of(const fs::path& file) {
-  fs::create_directories(fs::absolute(file).parent_path());
-}
-
-bool holds(const fs::path& file, const std::string& text) try {
-  return fs::is_regular_file(file) && text_of(read_file(file)) == text;
-} catch (const Error&) {
-  return false;
 }
 
 // The only layers that a picture needs are those of the groups, if there are neither too many nor
@@ -58,6 +48,7 @@ void check_file_name(const std::string& name) {
       !std::ranges::all_of(name, is_plain)) {
     throw BadInput("a name must end in .json, and have no slash, and no dot at its start");
   }
+  if (name.starts_with(' ')) throw BadInput("a name must not be blank, or start with a space");
 }
 
 // The groups that these changes may empty. One of any value may, since an emitter's changes all go
@@ -79,6 +70,10 @@ Json describe(const Screen::Layer& layer) {
           {"spp", layer.picture->samples}};
 }
 
+std::string page_of_job(FarmClient& farm, uint32_t job) {
+  return fmt::format("{}/#/jobs/{}", farm.presumed_leader(), job);
+}
+
 // A snapshot is never mixed again, so it keeps only what it shows.
 Session::Print flattened(Screen::Layer layer, const Mix& mix) {
   if (layer.picture) layer.picture = std::make_shared<const Picture>(layer.picture->remixed(mix));
@@ -95,6 +90,8 @@ Session::Session(const FarmClient::Options& farm, Options options)
              }}),
       options_(std::move(options)),
       file_(options_.file, first_text_of(options_.file)),
+      unsaved_(options_.file),
+      offers_(unsaved_.left_over(file_.text())),
       saved_(file_.text(), options_.read_shot(file_.text())),
       picker_(farm_, options_.order),
       previewer_(farm_, options_.order,
@@ -111,6 +108,11 @@ Session::Session(const FarmClient::Options& farm, Options options)
   }
   const std::lock_guard lock(mutex_);
   adopt(saved_);
+  for (const fs::path& offer : offers_) {
+    warnings_.push_back(
+        fmt::format("{} has changes that an earlier session did not save; the page offers them",
+                    offer.string()));
+  }
 }
 
 Json Session::state() const {
@@ -122,7 +124,9 @@ Json Session::state() const {
       {"file_error", file_error_},
       {"notice", notice_},
       {"unsaved", is_unsaved_},
-      {"can_undo", !history_.empty()},
+      {"keeping_failure", keeping_failure_},
+      {"offer", offers_.empty() ? "" : offers_.front().filename().string()},
+      {"can_undo", !history_.empty() || !dropped_.empty()},
       {"edit", edit_},
       {"shot", summary_},
       {"changes", copy_.changes()},
@@ -133,6 +137,7 @@ Json Session::state() const {
       {"newest_light", light_ids_.newest()},
       {"sought", sought_},
       {"final", final_},
+      {"is_sending_final", is_sending_final_},
       {"final_failure", final_failure_},
       {"frame", shot_.frame},
       {"file_has_gone", has_file_gone_},
@@ -180,7 +185,7 @@ void Session::read_file_if_saved() try {
   history_.note_edit(saved_, text);
   if (!has_kept_all) {
     warn_of(fmt::format("some of the page's changes do not fit the saved file; all are in {}",
-                        rescue(copy_.text()).string()));
+                        unsaved_.rescue(copy_.text()).string()));
   } else if (is_unsaved_) {
     WorkingCopy kept = copy_;
     kept.rebase(saved_, text, read_, JsonMerge::Winner::kOurs);
@@ -194,6 +199,8 @@ void Session::read_file_if_saved() try {
   file_error_.clear();
   gesture_.clear();
   adopt(std::move(rebased));
+} catch (const SceneIsBeingRead&) {
+  return;  // The file is read again once the scene has come.
 } catch (const std::exception& error) {
   if (file_error_ == error.what()) return;
   file_error_ = error.what();
@@ -206,15 +213,17 @@ void Session::warn_of(std::string notice) {
   notice_ = std::move(notice);
 }
 
-fs::path Session::rescue(const std::string& text) const {
-  restore_folder_of(options_.file);
-  fs::path path = fs::path(options_.file).replace_extension(".unsaved.json");
-  for (int number = 2; fs::exists(fs::symlink_status(path)); ++number) {
-    if (holds(path, text)) return path;
-    path = fs::path(options_.file).replace_extension(fmt::format(".unsaved-{}.json", number));
+// A disk that refuses the changes does not stop the work, but the page says so.
+void Session::note_unsaved(const std::string& text) try {
+  is_unsaved_ = text != saved_.text();
+  if (is_unsaved_) {
+    unsaved_.keep(text);
+  } else {
+    unsaved_.forget();
   }
-  write_new_file(path, bytes_of(text));
-  return path;
+  keeping_failure_.clear();
+} catch (const std::exception& error) {
+  keeping_failure_ = error.what();
 }
 
 void Session::change(const Json& patch, const std::string& gesture) {
@@ -254,7 +263,13 @@ void Session::restore_groups_refilled_since(const Shot& before) {
 
 void Session::undo() {
   const std::lock_guard lock(mutex_);
+  if (!dropped_.empty() && (dropped_.back().undo_depth == history_.depth() || history_.empty())) {
+    snapshots_.insert(std::move(dropped_.back().snapshot));
+    dropped_.pop_back();
+    return announce();
+  }
   if (history_.empty()) throw BadInput("there is nothing to undo");
+  taken_offer_.clear();
   WorkingCopy earlier = history_.last(read_);
   notice_.clear();
   adopt(std::move(earlier));
@@ -265,6 +280,7 @@ void Session::undo() {
 void Session::revert() {
   const std::lock_guard lock(mutex_);
   adopt_undoably(saved_, "");
+  taken_offer_.clear();
 }
 
 void Session::set_region(std::optional<PixelRect> region) {
@@ -314,25 +330,55 @@ void Session::delete_light(uint64_t id) {
   adopt_text(without_light(copy_.text(), shot_, light_ids_.index_of(id), read_));
 }
 
-void Session::submit_final() try {
+void Session::submit_final(const std::function<void()>& on_taken) {
   std::unique_lock lock(mutex_);
+  if (is_sending_final_) throw BadInput("the last final is still on its way to the farm");
   read_file_if_saved();
-  const LoadedShot final = options_.read_final(copy_.text());
-  if (final.scene->id != shot_.scene->id) adopt(copy_);
+  const std::string text = copy_.text();
+  const bool lacks_file = !has_file_gone_ && file_.text() != saved_.text();
+  is_sending_final_ = true;
+  announce();
   lock.unlock();
+  try {
+    on_taken();
+    send_final(text, lacks_file);
+  } catch (const std::exception& error) {
+    lock.lock();
+    final_failure_ = error.what();
+    is_sending_final_ = false;
+    announce();
+    throw;
+  }
+}
+
+void Session::send_final(const std::string& text, bool lacks_file) {
+  const LoadedShot final = options_.read_final(text);
   pb::SubmitRequest request = request_for(final, options_.order);
   options_.name_final(request);
   FarmClient farm({.farm = farm_.options().farm, .patience = kFinalPatience});
   const uint32_t job = submit_job(farm, std::move(request), *final.files).job();
-  lock.lock();
-  final_ = {{"job", job}, {"url", fmt::format("{}/#/jobs/{}", farm.presumed_leader(), job)}};
-  final_failure_.clear();
-  announce();
-} catch (const std::exception& error) {
+
   const std::lock_guard lock(mutex_);
-  final_failure_ = error.what();
+  read_file_if_saved();  // The picture follows the scene that the final has found.
+  final_ = {{"job", job}, {"url", page_of_job(farm, job)}, {"lacks_file", lacks_file}};
+  final_failure_.clear();
+  is_sending_final_ = false;
   announce();
-  throw;
+}
+
+void Session::follow_leader() {
+  std::unique_lock lock(mutex_);
+  if (final_.is_null() || FarmClient::Clock::now() - leader_followed_at_ < kLeaderPeriod) return;
+  leader_followed_at_ = FarmClient::Clock::now();
+  pb::ApiRequest request;
+  request.mutable_job()->set_job(final_["job"]);
+  lock.unlock();
+  if (farm_.ask_once(request).status() == pb::ApiResponse::UNAVAILABLE) return;
+  lock.lock();
+  const std::string url = page_of_job(farm_, final_["job"]);
+  if (final_["url"] == url) return;
+  final_["url"] = url;
+  announce();
 }
 
 void Session::save(const std::string& name) {
@@ -346,13 +392,16 @@ void Session::save(const std::string& name) {
     if (fs::exists(fs::symlink_status(path))) throw BadInput("there is a {} already", name);
     return write_new_file(path, bytes_of(text));
   }
-  if (!file_error_.empty() && !has_file_gone_ && file_.text() != saved_.text())
-    throw BadInput(
-        "saving would undo what you have typed in the file; mend that first, or save a copy");
+  if (!has_file_gone_ && file_.text() != saved_.text()) {
+    throw BadInput("saving would undo what you have typed in the file; {}, or save a copy",
+                   file_error_.empty() ? "wait until its scene has been read" : "mend that first");
+  }
   file_.save(text);
   copy_ = saved_ = WorkingCopy(text, shot_);
   file_error_.clear();
-  is_unsaved_ = false;
+  note_unsaved(text);
+  std::error_code ignored;
+  fs::remove(std::exchange(taken_offer_, {}), ignored);
   notice_.clear();
   summarize();
   announce();
@@ -362,7 +411,7 @@ void Session::take_snapshot() {
   const std::lock_guard lock(mutex_);
   if (max(screen_.frame().edit, screen_.region().edit) != edit_)
     throw BadInput("the picture of the last change has yet to come");
-  if (snapshots_.size() == kMostSnapshots)
+  if (snapshots_.size() >= kMostSnapshots)
     throw BadInput("there may be {} snapshots; remove one first", kMostSnapshots);
   const Mix mix = screen_.mix();
   snapshots_.emplace(++last_snapshot_, Snapshot{copy_, flattened(screen_.frame(), mix),
@@ -375,17 +424,45 @@ void Session::restore_snapshot(uint32_t id) {
   WorkingCopy restored = snapshot(id).copy;
   restored.take_layout_of(saved_);
   adopt_undoably(std::move(restored), "");
-  if (snapshot(id).typed_edits == typed_edits_ || !is_unsaved_) return;
+  taken_offer_.clear();
+  if (snapshot(id).typed_edits != typed_edits_) warn_of_typed_edits("the snapshot");
+}
+
+void Session::warn_of_typed_edits(std::string_view shot) {
+  if (!is_unsaved_) return;
   warn_of(fmt::format(
-      "the snapshot is from before your last edits in the file; Undo brings those back, and they "
-      "are kept in {}",
-      rescue(saved_.text()).string()));
+      "{} is from before your last edits in the file; Undo brings those back, and they are kept "
+      "in {}",
+      shot, unsaved_.rescue(saved_.text()).string()));
   announce();
 }
 
 void Session::drop_snapshot(uint32_t id) {
   const std::lock_guard lock(mutex_);
-  snapshots_.erase(id);
+  if (!snapshots_.contains(id)) return;
+  dropped_.push_back({snapshots_.extract(id), history_.depth()});
+  if (dropped_.size() > kMostSnapshots) dropped_.pop_front();
+  gesture_.clear();
+  announce();
+}
+
+void Session::take_offer(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  const auto offer = std::ranges::find(offers_, fs::path(name), &fs::path::filename);
+  if (offer == offers_.end()) throw BadInput("there is no offer of {:.80}", name);
+  const fs::path file = *offer;
+  adopt_text(std::string(text_of(read_file(file))));
+  offers_.erase(offer);
+  taken_offer_ = file;
+  announce();
+  std::error_code ignored;
+  if (fs::last_write_time(options_.file, ignored) > fs::last_write_time(file, ignored))
+    warn_of_typed_edits(name);
+}
+
+void Session::decline_offer(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(offers_, [&](const fs::path& offer) { return offer.filename() == name; });
   announce();
 }
 
@@ -409,10 +486,16 @@ std::string Session::close() {
   try {
     if (is_unsaved_)
       note = fmt::format("The page's last changes were not saved, so they are in {}.",
-                         rescue(copy_.text()).string());
+                         unsaved_.rescue(copy_.text()).string());
+    unsaved_.forget();
   } catch (const std::exception& error) {
-    note = fmt::format("The page's last changes are lost: {}.", error.what());
+    note = keeping_failure_.empty()
+               ? fmt::format("The page's last changes are kept for the next `ferry live`: {}.",
+                             error.what())
+               : fmt::format("The page's last changes are lost: {}.", error.what());
   }
+  if (is_sending_final_)
+    note += fmt::format("{}The farm has not acknowledged the final.", note.empty() ? "" : "\n");
   const std::string of_job = previewer_.close();
   return note + (note.empty() || of_job.empty() ? "" : "\n") + of_job;
 }
@@ -430,7 +513,7 @@ void Session::adopt(WorkingCopy copy) {
   if (next.scene->id != copy.scene()) {
     if (!copy.follow_scene(read_)) {
       warn_of(fmt::format("some of the page's changes do not fit the scene; all are in {}",
-                          rescue(text).string()));
+                          unsaved_.rescue(text).string()));
     }
     text = copy.text();
     next = read_(text);
@@ -441,7 +524,7 @@ void Session::adopt(WorkingCopy copy) {
   shot_ = std::move(next);
   light_ids_.follow(copy_.shown_lights_in(copy), shot_.shot.lights.size());
   copy_ = std::move(copy);
-  is_unsaved_ = text != saved_.text();
+  note_unsaved(text);
   render();
 }
 

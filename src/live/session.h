@@ -5,27 +5,29 @@
 #include "live/shot_file/file_watcher.h"
 #include "live/shot_file/light_ids.h"
 #include "live/shot_file/undo_history.h"
+#include "live/shot_file/unsaved_changes.h"
 
 namespace ferry {
 
 // One artist's work on one shot file. It holds all the state of `ferry live`, so that a page may be
 // reloaded or opened twice. A change from the page or the file is made only if the result is a
 // valid shot; otherwise the shot and its picture stay as they were. It is safe to share between
-// threads.
+// threads, and is never locked while it waits for the farm.
 class Session {
  public:
   static constexpr size_t kMostSnapshots = 16;
 
   struct Options {
-    std::filesystem::path file;                                  // It need not exist yet.
-    std::function<LoadedShot(std::string_view text)> read_shot;  // Throws BadInput.
+    std::filesystem::path file;  // It need not exist yet.
+    std::function<LoadedShot(std::string_view text)>
+        read_shot;                             // Or BadInput, or SceneIsBeingRead.
     std::function<bool()> poll_named_files;    // As ShotFileCache::poll, or the source.
     std::function<void()> forget_named_files;  // See ShotFileCache::stop_watching.
     pb::SubmitRequest order;                   // See JobChain.
     std::string scene_name;
     std::optional<OcioTransform> view;
     // Like `read_shot`, but without what the command's options change, and it finds the scene
-    // anew.
+    // anew. It alone is called without the session's lock.
     std::function<LoadedShot(std::string_view text)> read_final;
     std::function<void(pb::SubmitRequest&)> name_final;  // As `ferry submit` would name its shot.
   };
@@ -55,6 +57,9 @@ class Session {
   // that are news.
   std::vector<std::string> poll_file();
 
+  // Keeps the final's link pointing at a coordinator that is up. It may wait for the farm.
+  void follow_leader();
+
   // Each of these throws BadInput if it cannot be done. Changes of the same `gesture`, such as the
   // steps of one drag, are undone together. See LightIds for `lights_by_id` in a patch.
   void change(const nlohmann::json& patch, const std::string& gesture);
@@ -69,12 +74,16 @@ class Session {
   void copy_light(uint64_t id);
   void delete_light(uint64_t id);
   // Queues the shot, with its unsaved changes, as an ordinary job that outlasts the session.
-  void submit_final();
+  // `on_taken` is called once later changes can no longer get into it.
+  void submit_final(const std::function<void()>& on_taken);
   // Writes the file; or, given a name, a new file beside it.
   void save(const std::string& name);
   void take_snapshot();
   void restore_snapshot(uint32_t id);
   void drop_snapshot(uint32_t id);
+  // These two answer the offer of an earlier session's unsaved changes, by the name of their file.
+  void take_offer(const std::string& name);
+  void decline_offer(const std::string& name);
 
   std::optional<Pick> pick(uint32_t x, uint32_t y);
   // Cancels its job. If there are unsaved changes, it writes them to a file beside the shot's, and
@@ -89,6 +98,11 @@ class Session {
     uint64_t typed_edits;
   };
 
+  struct DroppedSnapshot {
+    std::map<uint32_t, Snapshot>::node_type snapshot;
+    int64_t undo_depth;  // As it was then. Undo brings the snapshot back from that depth.
+  };
+
   void adopt(WorkingCopy copy);
   void adopt_undoably(WorkingCopy copy, const std::string& gesture);
   void adopt_text(const std::string& text);
@@ -97,8 +111,10 @@ class Session {
   void render();
   void read_file_if_saved();
   void warn_of(std::string notice);
-  // Writes a new file beside the shot's, and returns its path.
-  std::filesystem::path rescue(const std::string& text) const;
+  void note_unsaved(const std::string& text);
+  // For a shot that is older than the file, and so may lack what has been typed there.
+  void warn_of_typed_edits(std::string_view shot);
+  void send_final(const std::string& text, bool lacks_file);
   void take_news(const Edit& edit, const Previewer::News& news);
   // Shows why the farm does not answer, until there is news of the job.
   void tell_of_trouble(const std::string& trouble);
@@ -114,6 +130,10 @@ class Session {
   std::function<void()> on_change_ = [] {};
 
   FileWatcher file_;
+  UnsavedChanges unsaved_;
+  std::string keeping_failure_;                // Why the unsaved changes are not on disk.
+  std::vector<std::filesystem::path> offers_;  // Earlier sessions' unsaved changes, newest first.
+  std::filesystem::path taken_offer_;          // It is removed when its changes are saved.
   std::string file_error_;
   bool has_file_gone_ = false;
   std::string notice_;  // Of changes that a save in the editor has dropped or overruled.
@@ -132,6 +152,8 @@ class Session {
   std::set<std::string> glowing_;  // The scene's, and those that a pick has found.
   nlohmann::json final_;           // The last that was submitted.
   std::string final_failure_;      // Why the last that was asked for was not.
+  bool is_sending_final_ = false;
+  FarmClient::Clock::time_point leader_followed_at_;
   bool is_unsaved_ = false;
   std::optional<PixelRect> region_;
   uint64_t edit_ = 0;
@@ -139,6 +161,7 @@ class Session {
   Screen screen_;
   nlohmann::json progress_;
   std::map<uint32_t, Snapshot> snapshots_;
+  std::deque<DroppedSnapshot> dropped_;
   uint32_t last_snapshot_ = 0;
 
   Picker picker_;

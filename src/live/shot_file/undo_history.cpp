@@ -5,6 +5,12 @@ namespace ferry {
 void UndoHistory::push(WorkingCopy copy) {
   steps_.push_back({std::move(copy)});
   if (steps_.size() > kMostSteps) steps_.pop_front();
+  ++depth_;
+}
+
+void UndoHistory::pop() {
+  steps_.pop_back();
+  --depth_;
 }
 
 // Edits with no save by the page between them count as one.

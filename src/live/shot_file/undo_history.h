@@ -14,7 +14,9 @@ class UndoHistory {
 
   bool empty() const { return steps_.empty(); }
   void push(WorkingCopy copy);
-  void pop() { steps_.pop_back(); }
+  void pop();
+  // The count of steps that have been pushed and not popped, including those that it has forgotten.
+  int64_t depth() const { return depth_; }
   // Another program has put `text` in the place of the file of `saved`.
   void note_edit(const WorkingCopy& saved, const std::string& text);
   WorkingCopy last(const WorkingCopy::Read& read) const;
@@ -30,6 +32,7 @@ class UndoHistory {
   };
 
   std::deque<Step> steps_;
+  int64_t depth_ = 0;
 };
 
 }  // namespace ferry

@@ -6,6 +6,12 @@ import {change, isPending, newGesture} from './session.js';
 const MOST_STOPS = 6;
 const TO_THE_FILE = 'Double-click for the value in the file';
 
+// Returns a handler that ignores the second click of a double click. A button that removes something
+// needs it, because the next item's button slides under the pointer.
+export const firstClickOnly = (handler) => (event) => {
+  if (event.detail <= 1) handler();
+};
+
 export const signed = (stops) => `${stops > 0 ? '+' : ''}${stops.toFixed(1)}`;
 const factorOf = (stops) => Number((2 ** stops).toPrecision(4));
 const toSrgb = (x) => x <= 0.0031308 ? 12.92 * x : 1.055 * x ** (1 / 2.4) - 0.055;

@@ -1,7 +1,7 @@
 // The controls of a light's barn doors and blockers. Each of those keys is a list, and is changed whole.
 
 import {choice, h} from '../dom.js';
-import {row, slider, tintInput} from './controls.js';
+import {firstClickOnly, row, slider, tintInput} from './controls.js';
 import {placeOf} from './lights.js';
 import {change, pendingValue, session} from './session.js';
 import {add, length, normalize, rounded, scale, subtract} from './vectors.js';
@@ -115,7 +115,8 @@ export function blockerControls(light, subject, pick) {
             button('Invert', () => own({inverted: !blocker.inverted}), {'aria-pressed': String(Boolean(blocker.inverted))}),
             button('Move to pick', () => own({center: placedOver(target, shape, light, camera).center}),
                 {disabled: !pick?.position}),
-            button('Remove', () => subject({blockers: stated().toSpliced(index, 1)}))));
+            h('button', {class: 'small', onclick: firstClickOnly(() => change(subject({blockers: stated().toSpliced(index, 1)})))},
+                'Remove')));
   };
 
   const adding = (shape) => button(`Add a ${shape}`, () => {

@@ -4,6 +4,7 @@ import {choice, h, meter, show} from '../dom.js';
 import {sentence} from '../format.js';
 import {listenForKeys} from '../keys.js';
 import {project} from './camera.js';
+import {firstClickOnly} from './controls.js';
 import {placeOf} from './lights.js';
 import {panel, toggleSolo, toggleSoloOfLight} from './panel.js';
 import {Pictures} from './pictures.js';
@@ -95,13 +96,18 @@ const hasSolo = () =>
   session.state.solo.length > 0 || session.state.soloed_light > 0 || session.state.soloed_emitter !== '';
 const soloNote = () => hasSolo() ? ', with all its lights: a solo is only for looking' : '';
 
-// The second click of a double click may come after the farm has answered the first.
-async function submitFinal({detail: clicks}) {
-  if (clicks > 1 || view.isSendingFinal) return;
+const nextState = () => new Promise((wake) => session.addEventListener('state', wake, {once: true}));
+const isSendingFinal = () => view.isSendingFinal || Boolean(session.state?.is_sending_final && !session.trouble);
+
+// The request is answered before the farm is asked, so that later changes need not wait for the farm.
+async function submitFinal() {
+  if (isSendingFinal()) return;
   update({isSendingFinal: true});
-  const isSent = await act('final');
+  const isTaken = await act('final', {detach: true});
   update({isSendingFinal: false});
-  if (isSent) tell(`the final is job ${session.state.final.job}${soloNote()}`, 'done');
+  while (isSendingFinal()) await nextState();
+  const {final, final_failure: failure} = session.state;
+  if (isTaken && !failure && !session.trouble) tell(`the final is job ${final.job}${soloNote()}`, 'done');
 }
 
 async function save() {
@@ -110,8 +116,11 @@ async function save() {
 
 async function saveCopy() {
   const typed = prompt('Save a copy beside the shot file, as:', session.state.file.replace(/(\.json)?$/, '-2.json'));
-  const name = typed?.replace(/(\.json)?$/, '.json');
-  if (typed && await act('save', {name})) tell(`saved ${name}${soloNote()}`, 'done');
+  if (typed === null) return;
+  const stem = typed.trim().replace(/\s*\.json$/, '');
+  if (!stem) return tell('a copy needs a name', 'paused');
+  const name = `${stem}.json`;
+  if (await act('save', {name})) tell(`saved ${name}${soloNote()}`, 'done');
 }
 
 function chooseNextLight(step) {
@@ -129,7 +138,15 @@ function clear() {
   update({tool: 'camera', compared: [], pick: null});
 }
 
+function offerNotice(offer) {
+  const button = (label, route) =>
+    h('button', {class: 'small', onclick: firstClickOnly(() => act(route, {offer}))}, label);
+  return {text: `an earlier session left unsaved changes in \`${offer}\``, kind: 'paused',
+    buttons: [button('Bring them back', 'take'), button('Not now', 'decline')]};
+}
+
 function showNotices() {
+  const {final, keeping_failure: keepingFailure, offer} = session.state ?? {};
   const {file, file_error: fileError, file_has_gone: hasGone, final_failure: failure, notice, progress} = session.state ?? {};
   const notices = [
     session.trouble && {text: session.trouble, kind: 'failed'},
@@ -137,14 +154,18 @@ function showNotices() {
     hasGone && {text: `\`${file}\` is missing or empty. Save writes it again`, kind: 'paused'},
     session.state && hasSolo() &&
         {text: `this is a solo of ${session.state.shot.soloed ?? session.state.solo.join(', ')}`, kind: 'running'},
+    offer && offerNotice(offer),
+    keepingFailure && {text: `a crash would lose your unsaved changes: \`${keepingFailure}\``, kind: 'paused'},
+    final?.lacks_file && {text: `job ${final.job} lacks your last edit of \`${file}\`, which could not be read when the final was sent`,
+      kind: 'paused'},
     notice && {text: notice, kind: 'paused'},
     progress?.trouble && {text: progress.trouble, kind: 'paused'},
-    view.isSendingFinal ? {text: 'sending the final to the queue', kind: 'running'} :
+    isSendingFinal() ? {text: 'sending the final to the queue', kind: 'running'} :
         failure && {text: `the final was not queued: ${failure}`, kind: 'failed'},
     view.notice?.text !== failure && view.notice,
   ];
-  show(element('notices'), notices.filter(Boolean).map(({text, kind}) =>
-    h('p', {class: `reason ${kind}`}, sentence(text))));
+  show(element('notices'), notices.filter(Boolean).map(({text, kind, buttons = []}) =>
+    h('p', {class: `reason ${kind}`}, sentence(text), buttons)));
 }
 
 function redraw() {
@@ -158,8 +179,8 @@ function redraw() {
   show(element('file'),
       h('span', {}, state.final !== null &&
           h('a', {class: 'link', href: state.final.url, target: '_blank', rel: 'noreferrer'}, `Job ${state.final.job}`)),
-      button('Send final', 'Queue the whole shot as it is now, at the file’s own size and samples', submitFinal,
-          view.isSendingFinal),
+      button('Send final', 'Queue the whole shot as it is now, at the file’s own size and samples',
+          firstClickOnly(submitFinal), isSendingFinal()),
       button('Undo', 'Ctrl+Z', () => act('undo'), !state.can_undo),
       button('Revert', 'Go back to what the file says', () => act('revert'), !state.unsaved),
       button('Save a copy…', 'Ctrl+Shift+S', saveCopy),
@@ -211,5 +232,5 @@ session.addEventListener('state', () => {
 addEventListener('hashchange', () => location.reload());
 follow();
 // The keys need a state to act on.
-while (!session.state) await new Promise((wake) => session.addEventListener('state', wake, {once: true}));
+while (!session.state) await nextState();
 listenForKeys(element('keys'), new AbortController().signal, BINDINGS);

@@ -1,7 +1,7 @@
 // The controls beside the frame: the camera, the mixer with each group's lights, and the last pick.
 
 import {facts, h} from '../dom.js';
-import {inStops, row, signed, slider, tintInput} from './controls.js';
+import {firstClickOnly, inStops, row, signed, slider, tintInput} from './controls.js';
 import {blockerControls, doorControls} from './filters.js';
 import {act, change, session} from './session.js';
 import {length, rounded, subtract} from './vectors.js';
@@ -81,7 +81,7 @@ function lightControls(light, changes, view, redraw) {
           soloButton(light),
           h('button', {class: 'small', onclick: () => makeLight('copy', {light: light.id}, light.group, view, redraw)},
               'Duplicate'),
-          h('button', {class: 'small', onclick: () => act('delete', {light: light.id})}, 'Delete')),
+          h('button', {class: 'small', onclick: firstClickOnly(() => act('delete', {light: light.id}))}, 'Delete')),
       doorControls(light, subject), blockerControls(light, subject, view.pick));
 }
 

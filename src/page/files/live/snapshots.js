@@ -1,6 +1,7 @@
 // The strip of snapshots under the frame, and which of them are being compared.
 
 import {h} from '../dom.js';
+import {firstClickOnly} from './controls.js';
 import {Pictures} from './pictures.js';
 import {act, session} from './session.js';
 
@@ -54,7 +55,7 @@ export class Snapshots {
         h('figcaption', {}, `${id} · ${(region ?? frame).spp} spp`),
         h('span', {class: 'actions'},
             h('button', {title: `Go back to the shot of snapshot ${id}`, onclick: () => act('restore', {snapshot: id})}, '↩'),
-            h('button', {title: `Remove snapshot ${id}`, onclick: () => act('drop', {snapshot: id})}, '×')));
+            h('button', {title: `Remove snapshot ${id}`, onclick: firstClickOnly(() => act('drop', {snapshot: id}))}, '×')));
     return [
       h('button', {class: 'take', title: 'Keep this picture (S)', onclick: () => act('snapshot')}, '+ Snapshot'),
       session.state.snapshots.map(thumbnail),

@@ -1,0 +1,16 @@
+# `ferry live` kept the old picture when a sublayer was saved
+
+**Status:** fixed. **Kind:** wrong picture. **Reproductions:** `department/live_misses_a_sublayer`.
+
+**How it showed.** A lighter saved the stage's lighting layer, and the page went on showing the old lights. The same held for every other file of a source: references, payloads, clips, MaterialX files, textures, grids, includes, meshes and buffers.
+
+**Found by.** A lighting department's trial of 98a71f27.
+
+**Cause.** The command watched only the file that it was given.
+
+**Fix.** It watches the `FileVersions` of the last reading, which is the list that already held a sequence to one version of its files. The list now also has the files that were missing, and the UDIM sets.
+[The design](../live-files-and-unsaved-work.md) has the details.
+
+**Test.** `tests/system/clients/test_live_sources.py` saves each kind of file, and compares the picture's bits with those of `ferry render`. Each of its tests was seen to fail without the fix.
+
+**Cost.** Looking at the files takes at most a twentieth of one core.
