@@ -15,14 +15,14 @@ LoadedShot read(const std::string& text) {
   return load(text, {.lights = {{.name = "bulb", .source = PointLight{{0, 2, 0}, Rgb::gray(5)}}}});
 }
 
-WorkingCopy with_changes(const std::string& text, const char* patch) {
+WorkingCopy changed(const std::string& text, const char* patch) {
   WorkingCopy copy(text, read(text));
   copy.change(Json::parse(patch));
   return copy;
 }
 
 Json rebased(const std::string& before, const char* patch, const std::string& after) {
-  WorkingCopy copy = with_changes(before, patch);
+  WorkingCopy copy = changed(before, patch);
   copy.rebase(copy, after, read);
   return copy.changes();
 }
@@ -54,7 +54,7 @@ TEST(WorkingCopy, OnlyTheChangedValuesAreRewritten) {
   ],
   "groups": [{"name": "key", "gain": 0.5}]
 })";
-  EXPECT_EQ(with_changes(text, R"({"camera": {"position": [4, 5, 6.5], "up": [0, 0, 1]},
+  EXPECT_EQ(changed(text, R"({"camera": {"position": [4, 5, 6.5], "up": [0, 0, 1]},
                               "lights": {"0": {"intensity": 7}, "1": {"casts_shadows": false}},
                               "groups": {"key": {"gain": 0.5}}})")
                 .text(),
@@ -63,33 +63,31 @@ TEST(WorkingCopy, OnlyTheChangedValuesAreRewritten) {
 
 TEST(WorkingCopy, AFileFromWindowsKeepsItsMarkAndItsLineEnds) {
   const std::string mark = "\xef\xbb\xbf";
-  EXPECT_EQ(
-      with_changes(mark + "{\r\n\t\"spp\": 4 // Few.\r\n}", R"({"camera": {"fov": 9}})").text(),
-      mark + "{\r\n\t\"spp\": 4, // Few.\r\n\t\"camera\": {\"fov\": 9}\r\n}");
+  EXPECT_EQ(changed(mark + "{\r\n\t\"spp\": 4 // Few.\r\n}", R"({"camera": {"fov": 9}})").text(),
+            mark + "{\r\n\t\"spp\": 4, // Few.\r\n\t\"camera\": {\"fov\": 9}\r\n}");
 }
 
 TEST(WorkingCopy, TheScenesLightsAreWrittenOutOnlyOnceOneIsChanged) {
-  EXPECT_EQ(with_changes("{}", R"({"camera": {"fov": 9}})").text(),
-            "{\n  \"camera\": {\"fov\": 9}\n}");
-  const Shot shot = read(with_changes("{}", R"({"lights": {"0": {"exposure": 2}}})").text()).shot;
+  EXPECT_EQ(changed("{}", R"({"camera": {"fov": 9}})").text(), "{\n  \"camera\": {\"fov\": 9}\n}");
+  const Shot shot = read(changed("{}", R"({"lights": {"0": {"exposure": 2}}})").text()).shot;
   ASSERT_EQ(shot.lights.size(), 1);
   EXPECT_EQ(shot.lights[0].name, "bulb");
   EXPECT_EQ(shot.lights[0].exposure, 2);
 }
 
 TEST(WorkingCopy, AnAnimatedValueIsChangedAtItsFirstKey) {
-  EXPECT_EQ(with_changes(R"({"camera": {"fov": {"keys": {"10": 30, "9": 20}}}})",
-                         R"({"camera": {"fov": 5}})")
-                .text(),
-            R"({"camera": {"fov": {"keys": {"10": 30, "9": 5}}}})");
-  EXPECT_EQ(with_changes(R"({"camera": {"keys": {"1": {"fov": 1}, "2": {"fov": 2}}}})",
-                         R"({"camera": {"fov": 5}})")
+  EXPECT_EQ(
+      changed(R"({"camera": {"fov": {"keys": {"10": 30, "9": 20}}}})", R"({"camera": {"fov": 5}})")
+          .text(),
+      R"({"camera": {"fov": {"keys": {"10": 30, "9": 5}}}})");
+  EXPECT_EQ(changed(R"({"camera": {"keys": {"1": {"fov": 1}, "2": {"fov": 2}}}})",
+                    R"({"camera": {"fov": 5}})")
                 .text(),
             R"({"camera": {"keys": {"1": {"fov": 5}, "2": {"fov": 2}}}})");
 }
 
 TEST(WorkingCopy, ANullTakesAChangeBack) {
-  WorkingCopy copy = with_changes("{}", R"({"lights": {"0": {"exposure": 2}}})");
+  WorkingCopy copy = changed("{}", R"({"lights": {"0": {"exposure": 2}}})");
   copy.change(Json::parse(R"({"lights": {"0": {"exposure": null}}})"));
   EXPECT_EQ(copy.text(), "{}");
 }
@@ -101,7 +99,7 @@ TEST(WorkingCopy, ThePageCanNeitherNameAFileNorReachOutsideTheShot) {
         R"({"lights": {"1": {"exposure": 1}}})", R"({"lights": {"-0": {"exposure": 1}}})",
         R"({"lights": [{"exposure": 1}]})", R"({"camera": 1})", R"({"materials": {"0": {}}})",
         "[]"}) {
-    EXPECT_THROW(with_changes("{}", patch), BadInput) << patch;
+    EXPECT_THROW(changed("{}", patch), BadInput) << patch;
   }
 }
 
@@ -138,7 +136,7 @@ TEST(WorkingCopy, AChangeStaysWhenOneSaveEditsItsLightAndAddsOthers) {
 
 TEST(WorkingCopy, AChangeToADeletedLightDoesNotPassToItsNeighbour) {
   const std::string fill = R"({"type": "point", "position": [0, 0, 1], "intensity": 2})";
-  WorkingCopy copy = with_changes(
+  WorkingCopy copy = changed(
       R"({"lights": [{"type": "point", "position": [1, 1, 3], "intensity": 2}, )" + fill + "]}",
       R"({"lights": {"0": {"exposure": 1}}})");
   const std::string after = R"({"lights": [)" + fill + "]}";
@@ -147,8 +145,7 @@ TEST(WorkingCopy, AChangeToADeletedLightDoesNotPassToItsNeighbour) {
 }
 
 TEST(WorkingCopy, ASaveThatNamesABaseKeepsTheChanges) {
-  WorkingCopy copy =
-      with_changes("{}", R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1}}})");
+  WorkingCopy copy = changed("{}", R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1}}})");
   const Json changes = copy.changes();
   EXPECT_TRUE(
       copy.rebase(copy, R"({"base": "default"})", [](const std::string&) { return read("{}"); }));
@@ -159,9 +156,9 @@ TEST(WorkingCopy, OnlyAChangeThatNoLongerMakesSenseIsDropped) {
   const auto shot = [](const std::string& position) {
     return R"({"lights": [{"type": "spot", "intensity": 1, "position": )" + position + "}]}";
   };
-  WorkingCopy copy = with_changes(
-      shot("[1, 1, 3]"),
-      R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1, "look_at": [0, 1, 0]}}})");
+  WorkingCopy copy =
+      changed(shot("[1, 1, 3]"),
+              R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1, "look_at": [0, 1, 0]}}})");
   EXPECT_FALSE(copy.rebase(copy, shot("[0, 1, 0]"), read));
   EXPECT_EQ(copy.changes(),
             Json::parse(R"({"camera": {"fov": 5}, "lights": {"0": {"exposure": 1}}})"));
@@ -178,9 +175,9 @@ TEST(WorkingCopy, ASaveWinsAlsoWhereTheValueIsWithinKeys) {
 }
 
 TEST(WorkingCopy, TheValuesOfAnEarlierFileOutlastASave) {
-  const WorkingCopy saved = with_changes(R"({"spp": 2, "seed": 2, "camera": {"fov": 50}})", "{}");
-  WorkingCopy copy = with_changes(R"({"spp": 1, "bounces": 1, "camera": {"fov": 40}})",
-                                  R"({"camera": {"fov": 45}})");
+  const WorkingCopy saved = changed(R"({"spp": 2, "seed": 2, "camera": {"fov": 50}})", "{}");
+  WorkingCopy copy =
+      changed(R"({"spp": 1, "bounces": 1, "camera": {"fov": 40}})", R"({"camera": {"fov": 45}})");
   EXPECT_TRUE(
       copy.rebase(saved, R"({"spp": 3, "seed": 2, "camera": {"fov": 50}, "clamp": 3})", read));
   EXPECT_EQ(Json::parse(copy.text()),
@@ -191,12 +188,12 @@ TEST(WorkingCopy, TheValuesOfAnEarlierFileOutlastASave) {
 // then sets one value of the saved file.
 Json after_undoing_past_a_save(const std::string& text, const char* first, const char* second,
                                const char* path, const char* value) {
-  WorkingCopy copy = with_changes(text, first);
+  WorkingCopy copy = changed(text, first);
   WorkingCopy later = copy;
   later.change(Json::parse(second));
   Json edited = Json::parse(later.text());
   edited[Json::json_pointer(path)] = Json::parse(value);
-  EXPECT_TRUE(copy.rebase(with_changes(later.text(), "{}"), edited.dump(), read));
+  EXPECT_TRUE(copy.rebase(changed(later.text(), "{}"), edited.dump(), read));
   return Json::parse(copy.text());
 }
 
@@ -238,15 +235,15 @@ TEST(WorkingCopy, AnEarlierListThatCannotStayIsReported) {
   const auto shot = [](const std::string& lights) { return R"({"lights": [)" + lights + "]}"; };
   const std::string sky = R"({"type": "environment"})";
   const std::string text = shot(R"({"type": "environment", "radiance": 2})");
-  WorkingCopy copy = with_changes(shot(sky + "," + sky), "{}");
-  EXPECT_FALSE(copy.rebase(with_changes(shot(sky), "{}"), text, read));
+  WorkingCopy copy = changed(shot(sky + "," + sky), "{}");
+  EXPECT_FALSE(copy.rebase(changed(shot(sky), "{}"), text, read));
   EXPECT_EQ(copy.text(), text);
 }
 
 TEST(WorkingCopy, AnotherFilesCommentsAreTakenWithNoneOfItsValues) {
   const std::string sky = R"({"type": "environment"})";
-  WorkingCopy copy = with_changes(R"({"spp": 2, "seed": 7, "lights": [)" + sky + "]}", "{}");
-  copy.take_layout_of(with_changes(R"({
+  WorkingCopy copy = changed(R"({"spp": 2, "seed": 7, "lights": [)" + sky + "]}", "{}");
+  copy.take_layout_of(changed(R"({
   "bounces": 1,  // One.
   "spp": 3,
   "clamp": 4,
@@ -256,7 +253,7 @@ TEST(WorkingCopy, AnotherFilesCommentsAreTakenWithNoneOfItsValues) {
   ],
   "camera": {}
 })",
-                                   "{}"));
+                              "{}"));
   EXPECT_EQ(Json::parse(copy.text(), nullptr, true, true),
             Json::parse(R"({"spp": 2, "seed": 7, "lights": [)" + sky + "]}"));
   for (const char* comment : {"// One.\n", "// Two.\n", "// Three.\n"})

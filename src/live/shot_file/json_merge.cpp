@@ -23,7 +23,7 @@ bool has_parts(const std::optional<Json>& value) {
 }
 
 bool is_object(const std::optional<Json>& value) { return value && value->is_object(); }
-bool has_keys(const std::optional<Json>& value) { return value && value->contains("keys"); }
+bool is_keyed(const std::optional<Json>& value) { return value && value->contains("keys"); }
 
 bool is_list_of_objects(const std::optional<Json>& value) {
   return value && value->is_array() && std::ranges::all_of(*value, &Json::is_object);
@@ -52,14 +52,14 @@ JsonMerge::JsonMerge(const Json& base, const Json& ours, const Json& theirs, Win
 JsonMerge::Value JsonMerge::merge(const Value& base, const Value& ours, const Value& theirs) {
   if (ours == base || ours == theirs) return theirs;
   if (theirs == base) return ours;
-  if (ours && has_keys(theirs) && !has_keys(ours) && !has_keys(base)) {
+  if (ours && is_keyed(theirs) && !is_keyed(ours) && !is_keyed(base)) {
     Json keyed = *theirs;
     Json& first = keyed[at_shown_key(keyed, Json::json_pointer(), std::numeric_limits<int>::min())];
     first = merge(base, ours, std::make_optional(first)).value_or(first);
     return std::make_optional(std::move(keyed));
   }
   const bool are_keyed_alike =
-      has_keys(ours) == has_keys(theirs) && (!is_object(base) || has_keys(base) == has_keys(ours));
+      is_keyed(ours) == is_keyed(theirs) && (!is_object(base) || is_keyed(base) == is_keyed(ours));
   if (is_object(ours) && is_object(theirs) && are_keyed_alike)
     return std::make_optional(merge_objects(base, *ours, *theirs));
   if (is_list_of_objects(base) && is_list_of_objects(ours) && is_list_of_objects(theirs))
