@@ -1,7 +1,6 @@
 #include "live/session.h"
 
 #include "base/system/file.h"
-#include "client/uploads.h"
 #include "live/shot_file/json_text.h"
 #include "live/shot_file/light_edits.h"
 #include "live/shot_summary.h"
@@ -15,9 +14,6 @@ namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
 constexpr size_t kLongestFileName = 255;
-// The page waits for a final to be acknowledged, which may take an election.
-constexpr std::chrono::seconds kFinalPatience{15};
-constexpr std::chrono::seconds kLeaderPeriod{1};
 
 std::string first_text_of(const fs::path& file) {
   if (const fs::path folder = fs::absolute(file).parent_path(); !fs::is_directory(folder))
@@ -68,16 +64,6 @@ Json describe(const Screen::Layer& layer) {
           {"edit", layer.edit},
           {"size", {window.width(), window.height()}},
           {"spp", layer.picture->samples}};
-}
-
-std::string page_of_job(FarmClient& farm, uint32_t job) {
-  return fmt::format("{}/#/jobs/{}", farm.presumed_leader(), job);
-}
-
-// A snapshot is never mixed again, so it keeps only what it shows.
-Session::Print flattened(Screen::Layer layer, const Mix& mix) {
-  if (layer.picture) layer.picture = std::make_shared<const Picture>(layer.picture->remixed(mix));
-  return {std::move(layer), mix};
 }
 
 }  // namespace
@@ -330,57 +316,6 @@ void Session::delete_light(uint64_t id) {
   adopt_text(without_light(copy_.text(), shot_, light_ids_.index_of(id), read_));
 }
 
-void Session::submit_final(const std::function<void()>& on_taken) {
-  std::unique_lock lock(mutex_);
-  if (is_sending_final_) throw BadInput("the last final is still on its way to the farm");
-  read_file_if_saved();
-  const std::string text = copy_.text();
-  const bool lacks_file = !has_file_gone_ && file_.text() != saved_.text();
-  is_sending_final_ = true;
-  announce();
-  lock.unlock();
-  try {
-    on_taken();
-    send_final(text, lacks_file);
-  } catch (const std::exception& error) {
-    lock.lock();
-    final_failure_ = error.what();
-    is_sending_final_ = false;
-    announce();
-    throw;
-  }
-}
-
-void Session::send_final(const std::string& text, bool lacks_file) {
-  const LoadedShot final = options_.read_final(text);
-  pb::SubmitRequest request = request_for(final, options_.order);
-  options_.name_final(request);
-  FarmClient farm({.farm = farm_.options().farm, .patience = kFinalPatience});
-  const uint32_t job = submit_job(farm, std::move(request), *final.files).job();
-
-  const std::lock_guard lock(mutex_);
-  read_file_if_saved();  // The picture follows the scene that the final has found.
-  final_ = {{"job", job}, {"url", page_of_job(farm, job)}, {"lacks_file", lacks_file}};
-  final_failure_.clear();
-  is_sending_final_ = false;
-  announce();
-}
-
-void Session::follow_leader() {
-  std::unique_lock lock(mutex_);
-  if (final_.is_null() || FarmClient::Clock::now() - leader_followed_at_ < kLeaderPeriod) return;
-  leader_followed_at_ = FarmClient::Clock::now();
-  pb::ApiRequest request;
-  request.mutable_job()->set_job(final_["job"]);
-  lock.unlock();
-  if (farm_.ask_once(request).status() == pb::ApiResponse::UNAVAILABLE) return;
-  lock.lock();
-  const std::string url = page_of_job(farm_, final_["job"]);
-  if (final_["url"] == url) return;
-  final_["url"] = url;
-  announce();
-}
-
 void Session::save(const std::string& name) {
   const std::lock_guard lock(mutex_);
   read_file_if_saved();
@@ -404,65 +339,6 @@ void Session::save(const std::string& name) {
   fs::remove(std::exchange(taken_offer_, {}), ignored);
   notice_.clear();
   summarize();
-  announce();
-}
-
-void Session::take_snapshot() {
-  const std::lock_guard lock(mutex_);
-  if (max(screen_.frame().edit, screen_.region().edit) != edit_)
-    throw BadInput("the picture of the last change has yet to come");
-  if (snapshots_.size() >= kMostSnapshots)
-    throw BadInput("there may be {} snapshots; remove one first", kMostSnapshots);
-  const Mix mix = screen_.mix();
-  snapshots_.emplace(++last_snapshot_, Snapshot{copy_, flattened(screen_.frame(), mix),
-                                                flattened(screen_.region(), mix), typed_edits_});
-  announce();
-}
-
-void Session::restore_snapshot(uint32_t id) {
-  const std::lock_guard lock(mutex_);
-  WorkingCopy restored = snapshot(id).copy;
-  restored.take_layout_of(saved_);
-  adopt_undoably(std::move(restored), "");
-  taken_offer_.clear();
-  if (snapshot(id).typed_edits != typed_edits_) warn_of_typed_edits("the snapshot");
-}
-
-void Session::warn_of_typed_edits(std::string_view shot) {
-  if (!is_unsaved_) return;
-  warn_of(fmt::format(
-      "{} is from before your last edits in the file; Undo brings those back, and they are kept "
-      "in {}",
-      shot, unsaved_.rescue(saved_.text()).string()));
-  announce();
-}
-
-void Session::drop_snapshot(uint32_t id) {
-  const std::lock_guard lock(mutex_);
-  if (!snapshots_.contains(id)) return;
-  dropped_.push_back({snapshots_.extract(id), history_.depth()});
-  if (dropped_.size() > kMostSnapshots) dropped_.pop_front();
-  gesture_.clear();
-  announce();
-}
-
-void Session::take_offer(const std::string& name) {
-  const std::lock_guard lock(mutex_);
-  const auto offer = std::ranges::find(offers_, fs::path(name), &fs::path::filename);
-  if (offer == offers_.end()) throw BadInput("there is no offer of {:.80}", name);
-  const fs::path file = *offer;
-  adopt_text(std::string(text_of(read_file(file))));
-  offers_.erase(offer);
-  taken_offer_ = file;
-  announce();
-  std::error_code ignored;
-  if (fs::last_write_time(options_.file, ignored) > fs::last_write_time(file, ignored))
-    warn_of_typed_edits(name);
-}
-
-void Session::decline_offer(const std::string& name) {
-  const std::lock_guard lock(mutex_);
-  std::erase_if(offers_, [&](const fs::path& offer) { return offer.filename() == name; });
   announce();
 }
 
@@ -577,12 +453,6 @@ void Session::tell_of_trouble(const std::string& trouble) {
   if (!lock.owns_lock() || progress_["is_over"]) return;
   progress_["trouble"] = trouble;
   announce();
-}
-
-const Session::Snapshot& Session::snapshot(uint32_t id) const {
-  const auto found = snapshots_.find(id);
-  if (found == snapshots_.end()) throw BadInput("there is no snapshot {}", id);
-  return found->second;
 }
 
 void Session::announce() {

@@ -43,7 +43,7 @@ class FollowingTest(FarmTest):
             state = self.live.ask("state")
             picture = self.live.picture("exr")[1]
             diff = [FERRY, "diff", self.write("live.exr", picture), right]
-            is_right = subprocess.run(diff, cwd=self.folder, capture_output=True).returncode == 0
+            is_right = subprocess.run(diff, check=False, cwd=self.folder, capture_output=True).returncode == 0
             return is_right and picture != self.shown and not state["file_error"] and picture
 
         self.shown = wait_until(has_followed, f"the picture after {what}")
