@@ -8,7 +8,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [A leader on a former copy of the store acknowledges a backup that is only there](backup-goes-to-a-former-copy.md)
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
@@ -32,6 +31,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One frame's lack of room stopped every repair](concession-stops-all-repairs.md)
 - [A frame's lack of room undid drains that were no help to it](concession-undoes-every-drain.md)
 - [What a copy of a local farm removes is lost to the original](copied-farm-empties-the-store.md)
+- [Which forgotten change came back depended on the order in which workers answered](copies-have-no-true-order.md)
 - [New work was acknowledged with both copies in one failure domain](copies-in-one-domain.md)
 - [The guard against a copied farm missed some copies, and refused a farm that was none](copy-guard-misses-the-store.md)
 - [The copies of a worker that kept crashing were never made again](crash-loop-stops-repair.md)
@@ -145,6 +145,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The API took an override of a material that the scene lacked, and changed nothing](api-ignores-unknown-material.md)
 - [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
+- [A leader on a former copy of the store acknowledged a backup that was only there](backup-goes-to-a-former-copy.md)
 - [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
 - [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md)
 - [`--frames` of a baked or pushed animation repeated one frame](baked-animation-stands-still.md)
@@ -483,6 +484,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A coordinator that has just started serves a revoked token](revoked-token-passes-at-start.md)
 - [A revoked token still worked at some coordinators](revoked-tokens.md)
 - [Another artist's scene could make the client upload a private image](scene-names-a-path.md)
+- [Every user could read a secure farm's store and logs](secure-farms-store-is-open.md)
 - [A stranger could use up etcd's descriptors](strangers-use-up-etcds-descriptors.md)
 - [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md)
 
