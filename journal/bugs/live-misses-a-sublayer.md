@@ -13,4 +13,4 @@
 
 **Test.** `tests/system/clients/test_live_sources.py` saves each kind of file, and compares the picture's bits with those of `ferry render`. Each of its tests was seen to fail without the fix.
 
-**Cost.** Looking at the files takes at most a twentieth of one core.
+**Cost.** Looking at the files takes up to about a twentieth of one core.
