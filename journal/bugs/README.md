@@ -689,6 +689,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A studio's type that falls back to a USD shape was refused](fallback-shape-refused.md)
 - [`info` and `render` did not take a scene that a farm holds](farm-scene-not-readable.md)
 - [A first pass's senders could swamp a busy receiver](first-pass-swamps-a-receiver.md)
+- [New workers repeated their first reads of a small store](first-reads-of-the-store-are-repeated.md)
 - [The history checker called every worker absent, now and then](flaky-audit.md)
 - [Tests of real farms could fail by chance, in several small ways](flaky-farm-tests.md)
 - [The test of a full farm failed now and then](flaky-full-farm-test.md)
@@ -836,6 +837,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A small home sheds the same paths for ever](split-samples-leave-no-room.md)
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
+- [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [`ferry submit FILE` refused a camera that stood at zero or above it](submit-refuses-sound-shot.md)

@@ -60,6 +60,7 @@ enum class Sighting {
   kShelving,
   kDealing,
   kStoreCollection,
+  kLossInARewind,
 };
 inline constexpr auto kSightingNames =
     std::to_array<std::string_view>({"a whole frame",
@@ -113,7 +114,8 @@ inline constexpr auto kSightingNames =
                                      "a frame that waits for the store",
                                      "a shelved scene",
                                      "a scene dealt out again",
-                                     "the store being collected"});
+                                     "the store being collected",
+                                     "a holder of blobs lost as etcd went back"});
 
 struct Sightings {
   void note(Sighting sighting, bool seen = true) { counts[static_cast<size_t>(sighting)] += seen; }
