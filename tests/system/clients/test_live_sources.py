@@ -12,7 +12,8 @@ from farm import FarmTest
 from harness import FERRY
 from live_session import LiveSession, save_by_rename
 from local_farm import wait_until
-from made_scenes import Gltf, lambert, square as gltf_square, translate
+from made_scenes import Gltf, lambert, translate
+from made_scenes import square as gltf_square
 from materialx_text import element, port
 from usd_stages import UsdTest, bound, colored, material, prim, shader, square
 from usd_volumes import box, smoke, volume
