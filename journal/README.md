@@ -207,6 +207,7 @@ the commits that it cites.
 | [exr-output](exr-output.md) | How soon after the last sample is the file written? | Keepers compress tiles, and the client appends them during the frame. | 0.05 to 0.07 s added to a 4K frame on a local farm |
 | [going-back](going-back.md) | What does an earlier release do with a farm that a later one has led? | It exits before it changes anything. Going back means restoring a backup. | Three special cases for old programs are gone |
 | [light-paths](light-paths.md) | How does a ray that stands for several lobes follow a light path expression? | Two states for each channel, and chance after the first division. | Every partition adds up to an unchanged beauty |
+| [live-files-and-unsaved-work](live-files-and-unsaved-work.md) | How does `ferry live` learn that any file of its source has changed, and lose no edit when it dies or the farm is silent? | It polls the list of files that sequences already keep, reads sources outside the session's lock, and writes each change to a locked hidden file. | Watching 5,000 files takes about 5% of a core, and keeping a change on disk about 1 ms. |
 | [live-lighting](live-lighting.md) | How does an edit reach the screen? | As a chain of ordinary jobs from coarse to fine, each of which supersedes the last. | 0.17 to 0.19 s at p95 on a local farm |
 | [local-farm](local-farm.md) | How do many farms share one machine? | Each takes blocks of ports, and a loopback address for etcd. | 60 workers start in 4 s |
 | [metrics](metrics.md) | Where do workers' metrics come from? | They ride on heartbeats, and the leader serves them. | 27 ms to write the page for 1,000 workers |

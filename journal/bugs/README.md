@@ -67,8 +67,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md)
 - [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md)
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
+- [A double click removed two snapshots](live-double-click-removes-two.md)
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md)
 - [Add, Delete, Duplicate and a camera move lost keys](live-edits-lose-keys.md)
+- [A final that waited for the farm lost the edits that came after it](live-final-holds-up-edits.md)
+- [A `ferry live` that was killed lost the page's changes](live-killed-loses-edits.md)
 - [Blockers, and doors, merged as one value](live-merges-blockers-whole.md)
 - [`ferry live` overwrote the last session's unsaved changes](live-overwrites-unsaved.md)
 - [In `ferry live`, an emitter that went back to its group did not bring back all of the group's setting](live-regroup-and-back-loses-keys.md)
@@ -289,6 +292,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry live` kept an old sky](live-keeps-old-sky.md)
 - [`ferry live` gave a deleted light's changes to a new one in its place](live-knows-lights-by-place.md)
 - [`ferry live` lost control of a mesh light whose object was given a group](live-loses-a-regrouped-mesh-light.md)
+- [`ferry live` kept the old picture when a sublayer was saved](live-misses-a-sublayer.md)
 - [A click on a holdout in `ferry live` found "the sky"](live-pick-misses-holdout.md)
 - [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
 - [`ferry live` ignored an edited `shutter` and a saved source](live-reads-its-source-once.md)
@@ -688,6 +692,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A drained worker went back to draining again and again](drained-worker-flips.md)
 - [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md)
 - [An emptied failure domain still counted as full](emptied-domain-still-counts-as-full.md)
+- [A scene with no geometry rendered with no word](empty-scene-says-nothing.md)
 - [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)
 - [`ferry explain` blames regions and memory for a bad network](explain-names-the-wrong-limit.md)
 - [A studio's type that falls back to a USD shape was refused](fallback-shape-refused.md)
