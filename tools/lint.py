@@ -13,6 +13,7 @@ from collections.abc import Iterator
 
 from check_control_flow import check_control_flow
 from check_layers import check_layers
+from check_units import borrowed_locals
 
 TOOLS = pathlib.Path(__file__).resolve().parent
 WHEELS = pathlib.Path(os.environ.get("FERRY_WHEELS", TOOLS.parent / "build/wheels")).resolve()
@@ -108,12 +109,25 @@ def check_javascript(root: pathlib.Path) -> Iterator[str]:
     return complaints(root, [[*command, "src"]])
 
 
-def check_tidy(root):
+def compiled_files(root: pathlib.Path) -> set[pathlib.Path]:
     database = json.loads((root / "build/compile_commands.json").read_text())
-    compiled = {pathlib.Path(entry["file"]).resolve() for entry in database}
-    sources = [path for path in code_files(root, ".cpp") if root / path in compiled]
-    # Each unit includes several sources (cmake/layers.cmake), which are checked with it.
-    sources = sorted(path for path in compiled if path.parent == root / "build/units") + sources
+    return {pathlib.Path(entry["file"]).resolve() for entry in database}
+
+
+def units_of(root: pathlib.Path) -> list[pathlib.Path]:
+    """Each unit includes several sources (cmake/layers.cmake)."""
+    return sorted(path for path in compiled_files(root) if path.parent == root / "build/units")
+
+
+def check_units(root: pathlib.Path) -> Iterator[str]:
+    with concurrent.futures.ThreadPoolExecutor(JOBS) as pool:
+        for faults in pool.map(lambda unit: sorted(set(borrowed_locals(root / "build", unit))), units_of(root)):
+            yield from faults
+
+
+def check_tidy(root):
+    compiled = compiled_files(root)
+    sources = units_of(root) + [path for path in code_files(root, ".cpp") if root / path in compiled]
     if not sources:
         yield "build/compile_commands.json lists none of the sources"
     # Warnings are for the compilers to give.
@@ -133,6 +147,7 @@ CHECKS = {
     "ruff": check_ruff,
     "types": check_types,
     "javascript": check_javascript,
+    "units": check_units,
     "tidy": check_tidy,
 }
 
@@ -140,7 +155,7 @@ CHECKS = {
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("checks", nargs="*", help=f"of {', '.join(CHECKS)} (default: all)")
-    parser.add_argument("--without", choices=CHECKS, metavar="CHECK", help="leave this one out")
+    parser.add_argument("--without", nargs="+", default=(), choices=CHECKS, metavar="CHECK", help="leave these out")
     parser.add_argument("--root", type=pathlib.Path, default=pathlib.Path(__file__).parent.parent)
     arguments = parser.parse_args()
     if unknown := set(arguments.checks) - set(CHECKS):
@@ -148,7 +163,7 @@ def main():
 
     failed = False
     for name in arguments.checks or CHECKS:
-        if name == arguments.without:
+        if name in arguments.without:
             continue
         start = time.monotonic()
         faults = list(CHECKS[name](arguments.root.resolve()))

@@ -134,6 +134,15 @@ class Lint(FerryTest):
         source = "export const title = %s.title;\n"
         self.assert_catches("javascript", "src/page/a.js", source % "document", source % "page", "no-undef")
 
+    def test_units(self):
+        self.require("clang-query")
+        unit = str(self.write("build/units/a.cpp", '#include "../../a.cpp"\n#include "../../b.cpp"\n'))
+        entry = {"directory": str(self.folder), "file": unit, "arguments": ["g++", "-c", unit]}
+        self.write("build/compile_commands.json", json.dumps([entry]))
+        self.write("b.cpp", "int size(int);\nnamespace { int twice() { return 2 * size(1); } }\n")
+        source = "namespace { int %s(long) { return 0; } }\n"
+        self.assert_catches("units", "a.cpp", source % "length", source % "size", "b.cpp:2: uses the local name")
+
     def test_tidy(self):
         self.require("clang-tidy")
         shutil.copy(ROOT / ".clang-tidy", self.folder)
