@@ -190,6 +190,7 @@ the commits that it cites.
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
 | [unread-controls](unread-controls.md) | Which of other renderers' controls are refused? | All that nothing has read, unless they are known to be harmless. | - |
+| [unread-inputs-and-schemas](unread-inputs-and-schemas.md) | How are a shader's unread inputs and a prim's unknown schemas found? | A network records what its readers ask for, and a test has a verdict on each of USD's schemas. | 1,501 of 1,926 public files render with no `--allow`, against 1,491 |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [volumes](volumes.md) † | How is a grid cut among workers without changing a bit? | A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. | A cloud in 0.17 of Cycles' time |
 
@@ -206,6 +207,7 @@ the commits that it cites.
 | [exr-output](exr-output.md) | How soon after the last sample is the file written? | Keepers compress tiles, and the client appends them during the frame. | 0.05 to 0.07 s added to a 4K frame on a local farm |
 | [going-back](going-back.md) | What does an earlier release do with a farm that a later one has led? | It exits before it changes anything. Going back means restoring a backup. | Three special cases for old programs are gone |
 | [light-paths](light-paths.md) | How does a ray that stands for several lobes follow a light path expression? | Two states for each channel, and chance after the first division. | Every partition adds up to an unchanged beauty |
+| [live-files-and-unsaved-work](live-files-and-unsaved-work.md) | How does `ferry live` learn that any file of its source has changed, and lose no edit when it dies or the farm is silent? | It polls the list of files that sequences already keep, reads sources outside the session's lock, and writes each change to a locked hidden file. | Watching 5,000 files takes about 5% of a core, and keeping a change on disk about 1 ms. |
 | [live-lighting](live-lighting.md) | How does an edit reach the screen? | As a chain of ordinary jobs from coarse to fine, each of which supersedes the last. | 0.17 to 0.19 s at p95 on a local farm |
 | [local-farm](local-farm.md) | How do many farms share one machine? | Each takes blocks of ports, and a loopback address for etcd. | 60 workers start in 4 s |
 | [metrics](metrics.md) | Where do workers' metrics come from? | They ride on heartbeats, and the leader serves them. | 27 ms to write the page for 1,000 workers |
@@ -228,6 +230,7 @@ the commits that it cites.
 | [newcomer-check](newcomer-check.md) | Can a newcomer find the way from the README to the code? | Yes, but the two journeys had gaps, and some headers promised too much. | Ten behaviours were each found in 2 to 7 files |
 | [simulator](simulator.md) † | How are rare combinations of faults found? | The real roles run on a seeded clock, network and disk. | 10,000 seeds are 198 simulated hours |
 | [spin-models](spin-models.md) | Is every order of events safe? | Small Spin models are searched exhaustively. | 3.0 M states in the largest |
+| [streams-of-chance](streams-of-chance.md) | How can a role change without failing simulated tests by luck? | Each source of chance has a stream of its own, and scripted tests order fixed frames. | 0 of 756 reshuffled runs fail, for 4 of 530 |
 | [the-pages-checked](the-pages-checked.md) | Do the faults that a review found in the two web pages still show? | No, though for three the page only says what it has not done. | 24 faults, each with a test in Chromium |
 | [weakened-checks](weakened-checks.md) | What did the tests that were weakened after a failure hide? | Each was judged again, and put back or replaced where it was weaker. | Three bugs, of which two are fixed |
 

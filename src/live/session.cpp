@@ -1,7 +1,6 @@
 #include "live/session.h"
 
 #include "base/system/file.h"
-#include "client/uploads.h"
 #include "live/shot_file/json_text.h"
 #include "live/shot_file/light_edits.h"
 #include "live/shot_summary.h"
@@ -15,25 +14,12 @@ namespace fs = std::filesystem;
 using Json = nlohmann::json;
 
 constexpr size_t kLongestFileName = 255;
-// The page waits for a final to be acknowledged, which may take an election.
-constexpr std::chrono::seconds kFinalPatience{15};
 
 std::string first_text_of(const fs::path& file) {
   if (const fs::path folder = fs::absolute(file).parent_path(); !fs::is_directory(folder))
     throw BadInput("{} could never be saved: there is no folder {}", file.string(),
                    folder.string());
   return fs::exists(file) ? std::string(text_of(read_file(file))) : "{}\n";
-}
-
-// It may have been removed since the session began.
-void restore_folder_of(const fs::path& file) {
-  fs::create_directories(fs::absolute(file).parent_path());
-}
-
-bool holds(const fs::path& file, const std::string& text) try {
-  return fs::is_regular_file(file) && text_of(read_file(file)) == text;
-} catch (const Error&) {
-  return false;
 }
 
 // The only layers that a picture needs are those of the groups, if there are neither too many nor
@@ -58,6 +44,7 @@ void check_file_name(const std::string& name) {
       !std::ranges::all_of(name, is_plain)) {
     throw BadInput("a name must end in .json, and have no slash, and no dot at its start");
   }
+  if (name.starts_with(' ')) throw BadInput("a name must not be blank, or start with a space");
 }
 
 // The groups that these changes may empty. One of any value may, since an emitter's changes all go
@@ -79,12 +66,6 @@ Json describe(const Screen::Layer& layer) {
           {"spp", layer.picture->samples}};
 }
 
-// A snapshot is never mixed again, so it keeps only what it shows.
-Session::Print flattened(Screen::Layer layer, const Mix& mix) {
-  if (layer.picture) layer.picture = std::make_shared<const Picture>(layer.picture->remixed(mix));
-  return {std::move(layer), mix};
-}
-
 }  // namespace
 
 Session::Session(const FarmClient::Options& farm, Options options)
@@ -95,6 +76,8 @@ Session::Session(const FarmClient::Options& farm, Options options)
              }}),
       options_(std::move(options)),
       file_(options_.file, first_text_of(options_.file)),
+      unsaved_(options_.file),
+      offers_(unsaved_.left_over(file_.text())),
       saved_(file_.text(), options_.read_shot(file_.text())),
       picker_(farm_, options_.order),
       previewer_(farm_, options_.order,
@@ -111,6 +94,11 @@ Session::Session(const FarmClient::Options& farm, Options options)
   }
   const std::lock_guard lock(mutex_);
   adopt(saved_);
+  for (const fs::path& offer : offers_) {
+    warnings_.push_back(
+        fmt::format("{} has changes that an earlier session did not save; the page offers them",
+                    offer.string()));
+  }
 }
 
 Json Session::state() const {
@@ -122,7 +110,9 @@ Json Session::state() const {
       {"file_error", file_error_},
       {"notice", notice_},
       {"unsaved", is_unsaved_},
-      {"can_undo", !history_.empty()},
+      {"keeping_failure", keeping_failure_},
+      {"offer", offers_.empty() ? "" : offers_.front().filename().string()},
+      {"can_undo", !history_.empty() || !dropped_.empty()},
       {"edit", edit_},
       {"shot", summary_},
       {"changes", copy_.changes()},
@@ -133,6 +123,7 @@ Json Session::state() const {
       {"newest_light", light_ids_.newest()},
       {"sought", sought_},
       {"final", final_},
+      {"is_sending_final", is_sending_final_},
       {"final_failure", final_failure_},
       {"frame", shot_.frame},
       {"file_has_gone", has_file_gone_},
@@ -180,7 +171,7 @@ void Session::read_file_if_saved() try {
   history_.note_edit(saved_, text);
   if (!has_kept_all) {
     warn_of(fmt::format("some of the page's changes do not fit the saved file; all are in {}",
-                        rescue(copy_.text()).string()));
+                        unsaved_.rescue(copy_.text()).string()));
   } else if (is_unsaved_) {
     WorkingCopy kept = copy_;
     kept.rebase(saved_, text, read_, JsonMerge::Winner::kOurs);
@@ -194,6 +185,8 @@ void Session::read_file_if_saved() try {
   file_error_.clear();
   gesture_.clear();
   adopt(std::move(rebased));
+} catch (const SceneIsBeingRead&) {
+  return;  // The file is read again once the scene has come.
 } catch (const std::exception& error) {
   if (file_error_ == error.what()) return;
   file_error_ = error.what();
@@ -206,15 +199,17 @@ void Session::warn_of(std::string notice) {
   notice_ = std::move(notice);
 }
 
-fs::path Session::rescue(const std::string& text) const {
-  restore_folder_of(options_.file);
-  fs::path path = fs::path(options_.file).replace_extension(".unsaved.json");
-  for (int number = 2; fs::exists(fs::symlink_status(path)); ++number) {
-    if (holds(path, text)) return path;
-    path = fs::path(options_.file).replace_extension(fmt::format(".unsaved-{}.json", number));
+// A disk that refuses the changes does not stop the work, but the page says so.
+void Session::note_unsaved(const std::string& text) try {
+  is_unsaved_ = text != saved_.text();
+  if (is_unsaved_) {
+    unsaved_.keep(text);
+  } else {
+    unsaved_.forget();
   }
-  write_new_file(path, bytes_of(text));
-  return path;
+  keeping_failure_.clear();
+} catch (const std::exception& error) {
+  keeping_failure_ = error.what();
 }
 
 void Session::change(const Json& patch, const std::string& gesture) {
@@ -254,7 +249,13 @@ void Session::restore_groups_refilled_since(const Shot& before) {
 
 void Session::undo() {
   const std::lock_guard lock(mutex_);
+  if (!dropped_.empty() && (dropped_.back().undo_depth == history_.depth() || history_.empty())) {
+    snapshots_.insert(std::move(dropped_.back().snapshot));
+    dropped_.pop_back();
+    return announce();
+  }
   if (history_.empty()) throw BadInput("there is nothing to undo");
+  taken_offer_.clear();
   WorkingCopy earlier = history_.last(read_);
   notice_.clear();
   adopt(std::move(earlier));
@@ -265,6 +266,7 @@ void Session::undo() {
 void Session::revert() {
   const std::lock_guard lock(mutex_);
   adopt_undoably(saved_, "");
+  taken_offer_.clear();
 }
 
 void Session::set_region(std::optional<PixelRect> region) {
@@ -314,27 +316,6 @@ void Session::delete_light(uint64_t id) {
   adopt_text(without_light(copy_.text(), shot_, light_ids_.index_of(id), read_));
 }
 
-void Session::submit_final() try {
-  std::unique_lock lock(mutex_);
-  read_file_if_saved();
-  const LoadedShot final = options_.read_final(copy_.text());
-  if (final.scene->id != shot_.scene->id) adopt(copy_);
-  lock.unlock();
-  pb::SubmitRequest request = request_for(final, options_.order);
-  options_.name_final(request);
-  FarmClient farm({.farm = farm_.options().farm, .patience = kFinalPatience});
-  const uint32_t job = submit_job(farm, std::move(request), *final.files).job();
-  lock.lock();
-  final_ = {{"job", job}, {"url", fmt::format("{}/#/jobs/{}", farm.presumed_leader(), job)}};
-  final_failure_.clear();
-  announce();
-} catch (const std::exception& error) {
-  const std::lock_guard lock(mutex_);
-  final_failure_ = error.what();
-  announce();
-  throw;
-}
-
 void Session::save(const std::string& name) {
   const std::lock_guard lock(mutex_);
   read_file_if_saved();
@@ -346,46 +327,18 @@ void Session::save(const std::string& name) {
     if (fs::exists(fs::symlink_status(path))) throw BadInput("there is a {} already", name);
     return write_new_file(path, bytes_of(text));
   }
-  if (!file_error_.empty() && !has_file_gone_ && file_.text() != saved_.text())
-    throw BadInput(
-        "saving would undo what you have typed in the file; mend that first, or save a copy");
+  if (!has_file_gone_ && file_.text() != saved_.text()) {
+    throw BadInput("saving would undo what you have typed in the file; {}, or save a copy",
+                   file_error_.empty() ? "wait until its scene has been read" : "mend that first");
+  }
   file_.save(text);
   copy_ = saved_ = WorkingCopy(text, shot_);
   file_error_.clear();
-  is_unsaved_ = false;
+  note_unsaved(text);
+  std::error_code ignored;
+  fs::remove(std::exchange(taken_offer_, {}), ignored);
   notice_.clear();
   summarize();
-  announce();
-}
-
-void Session::take_snapshot() {
-  const std::lock_guard lock(mutex_);
-  if (max(screen_.frame().edit, screen_.region().edit) != edit_)
-    throw BadInput("the picture of the last change has yet to come");
-  if (snapshots_.size() == kMostSnapshots)
-    throw BadInput("there may be {} snapshots; remove one first", kMostSnapshots);
-  const Mix mix = screen_.mix();
-  snapshots_.emplace(++last_snapshot_, Snapshot{copy_, flattened(screen_.frame(), mix),
-                                                flattened(screen_.region(), mix), typed_edits_});
-  announce();
-}
-
-void Session::restore_snapshot(uint32_t id) {
-  const std::lock_guard lock(mutex_);
-  WorkingCopy restored = snapshot(id).copy;
-  restored.take_layout_of(saved_);
-  adopt_undoably(std::move(restored), "");
-  if (snapshot(id).typed_edits == typed_edits_ || !is_unsaved_) return;
-  warn_of(fmt::format(
-      "the snapshot is from before your last edits in the file; Undo brings those back, and they "
-      "are kept in {}",
-      rescue(saved_.text()).string()));
-  announce();
-}
-
-void Session::drop_snapshot(uint32_t id) {
-  const std::lock_guard lock(mutex_);
-  snapshots_.erase(id);
   announce();
 }
 
@@ -409,10 +362,16 @@ std::string Session::close() {
   try {
     if (is_unsaved_)
       note = fmt::format("The page's last changes were not saved, so they are in {}.",
-                         rescue(copy_.text()).string());
+                         unsaved_.rescue(copy_.text()).string());
+    unsaved_.forget();
   } catch (const std::exception& error) {
-    note = fmt::format("The page's last changes are lost: {}.", error.what());
+    note = keeping_failure_.empty()
+               ? fmt::format("The page's last changes are kept for the next `ferry live`: {}.",
+                             error.what())
+               : fmt::format("The page's last changes are lost: {}.", error.what());
   }
+  if (is_sending_final_)
+    note += fmt::format("{}The farm has not acknowledged the final.", note.empty() ? "" : "\n");
   const std::string of_job = previewer_.close();
   return note + (note.empty() || of_job.empty() ? "" : "\n") + of_job;
 }
@@ -430,7 +389,7 @@ void Session::adopt(WorkingCopy copy) {
   if (next.scene->id != copy.scene()) {
     if (!copy.follow_scene(read_)) {
       warn_of(fmt::format("some of the page's changes do not fit the scene; all are in {}",
-                          rescue(text).string()));
+                          unsaved_.rescue(text).string()));
     }
     text = copy.text();
     next = read_(text);
@@ -441,7 +400,7 @@ void Session::adopt(WorkingCopy copy) {
   shot_ = std::move(next);
   light_ids_.follow(copy_.shown_lights_in(copy), shot_.shot.lights.size());
   copy_ = std::move(copy);
-  is_unsaved_ = text != saved_.text();
+  note_unsaved(text);
   render();
 }
 
@@ -494,12 +453,6 @@ void Session::tell_of_trouble(const std::string& trouble) {
   if (!lock.owns_lock() || progress_["is_over"]) return;
   progress_["trouble"] = trouble;
   announce();
-}
-
-const Session::Snapshot& Session::snapshot(uint32_t id) const {
-  const auto found = snapshots_.find(id);
-  if (found == snapshots_.end()) throw BadInput("there is no snapshot {}", id);
-  return found->second;
 }
 
 void Session::announce() {

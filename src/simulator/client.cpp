@@ -28,16 +28,24 @@ struct Client::Call {
 
 void Client::switch_coordinator() {
   const std::vector<Machine*> coordinators = farm_.remaining(Machine::Role::kCoordinator);
-  coordinator_ = timeline_.one_of(coordinators);
+  coordinator_ = random_.one_of(coordinators);
+}
+
+// Follows a standby's hint, as a real client does. A simulated coordinator's URL is its name.
+void Client::seek_the_leader(const std::string& url) {
+  const std::vector<Machine*> coordinators = farm_.remaining(Machine::Role::kCoordinator);
+  const auto leader = std::ranges::find(coordinators, url, &Machine::name);
+  if (leader == coordinators.end()) return switch_coordinator();
+  turn_to(**leader);
 }
 
 void Client::ask(Order* order, pb::ApiRequest request, Listener listener) {
   if (coordinator_ == nullptr) switch_coordinator();
   const auto call = std::make_shared<Call>(
       Call{{order, timeline_.now(), std::move(request)}, std::move(listener)});
-  timeline_.after(timeline_.between(kClientPatience / 2, kClientPatience),
+  timeline_.after(random_.between(kClientPatience / 2, kClientPatience),
                   [this, call] { finish(*call, no_answer()); });
-  timeline_.after(timeline_.spread(100us, 4ms), [this, &machine = *coordinator_, call] {
+  timeline_.after(random_.spread(100us, 4ms), [this, &machine = *coordinator_, call] {
     if (machine.running) {
       machine.running->process.run([this, &machine, call] { hand_over(machine, call); });
     } else if (farm_.network.is_open(name_, machine.name)) {
@@ -56,7 +64,7 @@ void Client::hand_over(Machine& machine, const std::shared_ptr<Call>& call) {
     if (call->answered)
       throw Violation("a coordinator answered twice to {}", summary(call->exchange.request));
     call->answered = true;
-    timeline_.after(timeline_.spread(100us, 4ms),
+    timeline_.after(random_.spread(100us, 4ms),
                     [this, call, answer = std::move(answer)] { finish(*call, answer); });
   };
   const pb::ApiRequest& request = call->exchange.request;
@@ -69,7 +77,8 @@ void Client::finish(Call& call, pb::ApiResponse response) {
   Exchange& exchange = call.exchange;
   exchange.response = std::move(response);
   timeline_.add_to_trace(hash_text(exchange.response.SerializeAsString()));
-  if (exchange.response.status() == pb::ApiResponse::UNAVAILABLE) switch_coordinator();
+  if (exchange.response.status() == pb::ApiResponse::UNAVAILABLE)
+    seek_the_leader(exchange.response.leader_url());
   witness_(exchange);
   std::exchange(call.listener, nullptr)(exchange);
 }

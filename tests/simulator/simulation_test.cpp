@@ -5,7 +5,6 @@
 #include <set>
 
 #include "base/units.h"
-#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -26,6 +25,9 @@ void expect_promises_kept(Variation variation, uint64_t seeds,
 }
 
 using enum Sighting;
+
+// A test that names a large seed keeps the farm and the kinds of fault with which a bug once
+// showed. It does not replay that bug, which has a unit test or a scripted test of its own.
 
 TEST(Simulation, RendersWholeFramesWithoutFaults) {
   expect_promises_kept({.faults = "none"}, 30,
@@ -99,21 +101,12 @@ TEST(Simulation, TakesBackWhatEtcdForgets) {
 TEST(Simulation, NoCountFallsIfAWorkerIsLostAsEtcdGoesBackInTime) {
   for (const uint64_t seed : {121001098, 121001119})
     expect_promises_kept({.seed = seed, .faults = "rewind-and-loss"}, 1, {kTakeover});
-  expect_promises_kept({.faults = "rewind-and-loss"}, 30, {kTakeover, kShortOfCopies});
+  expect_promises_kept({.faults = "rewind-and-loss"}, 30, {kTakeover, kLossInARewind});
 }
 
 TEST(Simulation, SharesTheFarmBesideAFlood) {
-  constexpr const char* kFaults = "kill-leader,kill-worker";
-  expect_promises_kept({.faults = kFaults, .flood = true}, 1, {});
-  expect_promises_kept({.seed = 3, .faults = kFaults, .flood = true}, 7, {kRivalry, kTakeover});
-}
-
-TEST(Simulation, SharesTheFarmWithAFrameOfFewTilesBesideAFlood) {
-  const Variation variation{.seed = 2, .faults = "kill-leader,kill-worker", .flood = true};
-  const std::string violation = simulate(variation.scenario()).violation;
-  const bool is_unfair = violation.find("of the farm too much") != std::string::npos;
-  EXPECT_TRUE(is_unfair || violation.empty()) << violation;
-  testing::known_bug("resting-job-loses-its-share", !is_unfair, violation);
+  expect_promises_kept({.faults = "kill-leader,kill-worker", .flood = true}, 9,
+                       {kRivalry, kTakeover});
 }
 
 TEST(Simulation, SharesTheFarmWithASmallJobBesideAFlood) {

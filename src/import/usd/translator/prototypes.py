@@ -9,10 +9,12 @@ from collections.abc import Iterable
 import numpy
 from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdSkel
 
+from composition.applied_schemas import refuse_applied_schemas
 from composition.bindings import CollectionReach
+from composition.detail import Detail
 from composition.identity import identity_of
 from composition.particular import ParticularRoots
-from composition.prim_types import kind_of_refusal, loses_transform, may_draw, procedural_of, type_of
+from composition.prim_types import kind_of_refusal, loses_transform, may_draw, type_of
 from composition.targets import load_bindings, load_inherited_bindings
 from composition.traversal import Scope, inherit, is_projective
 from controls.subjects import check_gprim, check_instancer, check_light, with_blur_as_asked
@@ -27,7 +29,7 @@ from geometry.shapes import FLAT_SHAPES, SEGMENTS, SHAPES
 from geometry.spheres import read_spheres
 from geometry.volumes import Volume
 from item_writer import ItemWriter
-from items import IN_PLACE, Copies, Surface, within
+from items import IN_PLACE, Copies, Surface, judging, within
 from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.light_motion import own_stretch
@@ -66,7 +68,8 @@ class SceneWriter(ItemWriter):
         with blaming(prim.GetPath()):
             items = []
             if self._traversal.draws(prim, scope):
-                items += self._checked_items(prim, self._posed(prim, scope))
+                with judging(self._context, prim, scope.visibility.hides_from_all):
+                    items += self._checked_items(prim, self._posed(prim, scope))
             if prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer):
                 items += [Copies(prim, *piece) for piece in self._native_prototype(prim, scope).pieces(scope)]
         if items and is_projective(scope.transform):
@@ -107,8 +110,7 @@ class SceneWriter(ItemWriter):
 
     def _own_items(self, prim, scope):
         context, kind = self._context, type_of(prim)
-        if procedural := procedural_of(prim):
-            context.cannot_read(prim, f"what its {procedural} makes cannot be rendered", "renderer-nodes")
+        refuse_applied_schemas(context, prim)
         if kind in ("Mesh", "BasisCurves"):
             looks = [self._looks.of(prim, scope, subset) for subset in shown_subsets(context, prim)]
             yield Surface(prim, scope, looks)
@@ -273,7 +275,7 @@ class SceneWriter(ItemWriter):
         within = root.GetPath()
         paths = [path.MakeRelativePath(within) if path and path.HasPrefix(within) else path for path in paths]
         space = inherited_space(root)[1]
-        purposes = scope.purpose, scope.hidden_purposes, scope.blur_scale
+        purposes = scope.purpose, scope.hidden_purposes, scope.blur_scale, scope.detail
         visibility = frozenset(scope.visibility.outer.items()), frozenset(scope.visibility.values.items()), traits_of(scope.controls)
         return identity, purposes, visibility, rank, space, bool(scope.skeletons), *(path or None for path in paths)
 
@@ -311,6 +313,8 @@ class SceneWriter(ItemWriter):
         key = digest(identity, scope.purpose, shaping, [shown for shown, _ in signatures], *sorted(scope.hidden_purposes))
         if scope.blur_scale != 1:
             key = digest(key, scope.blur_scale)
+        if scope.detail != Detail():
+            key = digest(key, scope.detail.mode, scope.detail.index, sorted(scope.detail.left_out))
         if differences := [*sorted(map(str, scope.visibility.values.items())), *_links_in(items, inner)]:
             key = digest(key, differences)
         if any(drift for _, drift in signatures):
