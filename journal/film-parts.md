@@ -32,7 +32,7 @@ Instructions of `ferry render` on a harbor of 20 MB, at 48 x 27 and 64 samples o
 | None | 3,112.7 M | 3,113.6 M |
 | `cryptomatte` | 3,147.7 M | 3,156.9 M |
 
-On a farm of four workers, 24 random scenes had the bits of 0.2.0, and a Cryptomatte that a farm of 0.2.0 had stored was developed to the same bits.
+The 13 guards of the kernel, the traced paths and a tight farm stayed within their margins. On a farm of four workers, 24 random scenes had the bits of 0.2.0, and a Cryptomatte that a farm of 0.2.0 had stored was developed to the same bits.
 
 ## Stored states
 

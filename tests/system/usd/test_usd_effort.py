@@ -54,6 +54,7 @@ class Depths(EffortTest):
             (stating("ri:integrator:", name="PxrVCM") + "\nint ri:integrator:PxrVCM:maxPathLength = 12", {"bounces": 12}),
             (stating("ri:trace:", maxspeculardepth=10), {"bounces": 12}),
             (stating("moonray:sceneVariable:", max_depth=10, max_hair_depth=40), {"bounces": 11, "hair_bounces": 41}),
+            (stating("moonray:sceneVariable:", max_glossy_depth=0, max_mirror_depth=1), {"bounces": 4}),
             (stating("moonray:sceneVariable_", max_depth=2), {"bounces": 3}),
             (stating("cycles:integrator:", max_bounce=12, max_diffuse_bounce=4), {"bounces": 13}),
             (arnold(GI_total_depth=2) + "\n" + stating("cycles:integrator:", max_bounce=12), {"bounces": 13}),

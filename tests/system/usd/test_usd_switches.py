@@ -180,7 +180,7 @@ class NothingToActOn(SwitchTest):
             ("string arnold:ignore_list", '"skydome_light"'),
             ("string arnold:usdlux_version", '"None"'),
             ("string ri:hider:type", '"bake"'),
-            ("int moonray:sceneVariable:max_glossy_depth", 0),
+            ("int moonray:sceneVariable:max_presence_depth", 0),
             ("bool omni:rtx:shadows:enabled", 0),
         ):
             with self.subTest(declaration):

@@ -319,7 +319,6 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
         "ri:Ri:CropWindow": ((0, 1, 0, 1),),
         "ri:Ri:ScreenWindow": ((-1, 1, -1, 1),),
         "ri:integrator:name": PATH_TRACERS,
-        "ri:integrator": (lambda path, get: all(name.startswith(PATH_TRACERS) for name in get.shaders_at(str(path))),),
     },
 }
 

@@ -12,11 +12,11 @@ from typing import Any
 from pxr import Usd
 
 from context import Context
+from controls.idle import PATH_TRACERS
 
 # The limits are those of ../../../../shading/shot/shot.h.
 MOST = {"spp": 65536, "bounces": 255, "hair_bounces": 1024, "volume_bounces": 4096}
 UNCLAMPED = 1e10  # Renderers turn a clamp off with zero, or with a huge number.
-PATH_TRACERS = ("PxrPathTracer", "PxrUnified", "PxrVCM")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -108,8 +108,8 @@ def _integrator_of(context: Context, prim: Usd.Prim) -> tuple[str, list[tuple[Us
     link, output = prim.GetRelationship("ri:integrator"), prim.GetAttribute("outputs:ri:integrator")
     for path in (*(link.GetForwardedTargets() if link else ()), *(output.GetConnections() if output else ())):
         if target := context.stage.find(path.GetPrimPath(), needed_by=prim.GetPath()):
-            return target.GetTypeName(), [(target, "inputs:ri:"), (target, "inputs:")]
-    name = context.get(prim, "ri:integrator:name") or PATH_TRACERS[0]
+            return context.get(target, "info:id") or target.GetTypeName(), [(target, "inputs:ri:"), (target, "inputs:")]
+    name = str(context.get(prim, "ri:integrator:name") or PATH_TRACERS[0])
     return name, [(prim, f"ri:integrator:{name}:"), (prim, "ri:integrator:")]
 
 
@@ -117,9 +117,9 @@ def _renderman(context: Context, prim: Usd.Prim) -> Keys:
     name, places = _integrator_of(context, prim)
     own = Controls(context, [*places, (prim, "ri:"), (prim, "ri:attributes:"), (prim, "primvars:ri:attributes:")])
     keys: Keys = {"spp": max(own.count("hider:minsamples") or 0, own.count("hider:maxsamples") or 0) or None}
-    if name == "PxrDirectLighting":
+    if name.startswith("PxrDirectLighting"):
         return keys | dict.fromkeys(("bounces", "hair_bounces", "volume_bounces"), 1)
-    if name not in PATH_TRACERS:
+    if not name.startswith(PATH_TRACERS):
         context.unsupported(prim, "outputs", f"its ri:integrator is {name}, and Ferry only traces paths", "ri:integrator")
     bounces = own.bounces("maxIndirectBounces", {"trace:maxdiffusedepth": 1, "trace:maxspeculardepth": 4})
     length = own.count("maxPathLength")

@@ -49,6 +49,8 @@ class RenderSettings:
             effort = effort_keys(context, self._options) if self._options else {}
         # No samples of a lobe turn that lobe off, which has yet to be checked.
         self._read = {path for path in read if not fnmatch.fnmatchcase(path.name, "*:GI_*_samples")}
+        if self._settings:
+            self._read.add(self._settings.GetPath().AppendProperty("ri:integrator"))  # A relationship is not recorded.
         self._products = [product for product in products if self._shares_the_frame(product)]
         aovs = self._aovs(self._products)
         self.has_vectors = "motion" in aovs or "closest_motion" in aovs
