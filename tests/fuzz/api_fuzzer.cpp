@@ -103,7 +103,7 @@ void attempt(ByteView input) {
 std::string bake_requests() {
   simulator::Timeline timeline(1, false);
   const std::span task = std::span(simulator::toy_source().tasks).first(1);
-  simulator::RemoteBake bake(timeline, task);
+  simulator::RemoteBake bake(timeline.timing_stream("bake"), task);
   pb::ApiResponse answer;
   answer.add_bakers()->set_worker(3);
   std::string lines;

@@ -149,7 +149,7 @@ pb::ApiResponse SmallFarm::back_up() {
 
 bool SmallFarm::bake() {
   const std::span task = std::span(simulator::toy_source().tasks).first(1);
-  simulator::RemoteBake bake(timeline_, task);
+  simulator::RemoteBake bake(timeline_.timing_stream("bake"), task);
   for (int poll = 0; poll < kMostPolls && !bake.is_done(); ++poll) {
     pb::ApiResponse answer = ask(bake.next_request());
     // Only the last has the memory.
