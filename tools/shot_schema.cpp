@@ -11,6 +11,7 @@
 #include <regex>
 
 #include "shading/lights/light_groups.h"
+#include "shading/shot/laid_lists.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_reader.h"
@@ -65,6 +66,8 @@ void describe_shorthands(const Record& record, ObjectSchema& field) {
     for (const char* key : {"base", "$schema"}) field(key, std::string(), {});
     field("shutter", 0.0, shot_fields::kShare);
     field.json["properties"]["printed"]["type"] = "object";
+    field.json["properties"][std::string(kReplacesKey)] = {{"type", "array"},
+                                                           {"items", {{"enum", kLaidLists}}}};
   }
   if constexpr (Is<Record, AreaLight>)
     std::visit([&](const auto& shape) { describe_shorthands(shape, field); }, record.shape);

@@ -69,46 +69,66 @@ LaidShot ShotText::lay_over(std::span<const NamedShot> scene_shots, const Laying
   if (scene_shots.empty()) throw BadInput("the scene has no shot to lay {} over", source_);
   std::string base = laying.base.value_or(scene_shots.front().name);
   if (const Json& own = member(outline(), "base"); own.is_string()) base = own;
-  Shot scenes = named_shot(scene_shots, base);
+  LaidShot laid = lay_over_shot(named_shot(scene_shots, base), laying);
+  finish_laying(laid);
+  return laid;
+}
+
+LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
   const bool lists_lights = member(outline(), "lights").is_array();
-  if (laying.wants_origins && !lists_lights) identify_lights(scenes.lights);
+  if (laying.wants_origins && !lists_lights) identify_lights(below.lights);
 
   LaidShot laid{.frame = laying.frame.value_or(kBeforeAnyKey)};
   const std::string source =
       laying.frame ? fmt::format("{}, at frame {}", source_, laid.frame) : source_;
-  ShotExtras extras{.has_vectors = laying.has_vectors};
+  const bool has_checksums = outline().contains(kPrintedKey);
+  ShotExtras extras{.has_vectors = laying.has_vectors,
+                    .has_whole_lists = has_checksums || has_every_key()};
   const auto parse = [&](std::string_view text) {
     return parse_shot(
-        text, source, scenes, laid.frame, [&](const std::string&) { return scenes; }, extras);
+        text, source, below, laid.frame, [&](const std::string&) { return below; }, extras);
   };
   laid.shot = parse(text_);
-  if (laid.shot.source_shutter && outline().contains(kPrintedKey)) {
-    check_choices(scenes);
-    FollowedShot followed = following_the_scene(text_, source, scenes);
+  if (laid.shot.source_shutter && is_print_of_an_animation(outline())) {
+    check_choices(below);
+    FollowedShot followed = following_the_scene(text_, source, below);
     extras.light_changes = std::move(followed.light_changes);
     laid.shot = parse(followed.text);
     laid.origins = std::move(followed.origins);
+  } else if (has_checksums) {
+    extras.lists = rules_following_the_scene(outline(), source, below);
+    const Json rules = Json::parse(extras.lists);
+    if (std::ranges::any_of(
+            rules.items(), [&](const auto& list) { return list.value() != outline()[list.key()]; }))
+      laid.shot = parse(text_);
   }
   if (laying.wants_origins && lists_lights && laid.origins.empty()) {
     for (size_t item = 0; item < laid.shot.lights.size(); ++item)
       laid.origins.push_back({.item = item});
   }
-  check_shutter(laying, scenes, laid.shot);
-  if (was_baked_with_drifts(scenes)) laid.shot.shutter_range = scenes.shutter_range;
+  check_shutter(laying, below, laid.shot);
+  if (was_baked_with_drifts(below)) laid.shot.shutter_range = below.shutter_range;
+  laid.shot.source_choices = std::move(below.source_choices);
+  laid.origins.resize(laying.wants_origins ? laid.shot.lights.size() : 0);
+  return laid;
+}
 
+void finish_laying(LaidShot& laid) {
   laid.shot.source_choices.clear();
   keep_only_idle_groups(laid.shot);
-  laid.origins.resize(laying.wants_origins ? laid.shot.lights.size() : 0);
   for (size_t i = 0; i < laid.origins.size(); ++i) laid.origins[i].id = laid.shot.lights[i].id;
   for (Light& light : laid.shot.lights) light.id = std::string();
-  return laid;
+}
+
+bool ShotText::has_every_key() const {
+  const auto has = [&](std::string_view key) { return outline().contains(key); };
+  return std::ranges::all_of(kKeysOfAWholeShot, has) && member(outline(), "lights").is_array();
 }
 
 bool ShotText::is_complete() const {
   const auto has = [&](std::string_view key) { return outline().contains(key); };
-  constexpr std::array kAlwaysWritten{"resolution", "camera", "groups", "objects", "materials"};
-  return std::ranges::all_of(kAlwaysWritten, has) && member(outline(), "lights").is_array() &&
-         !has("base") && !has(kPrintedKey) && (has("source_shutter") || !has("shutter"));
+  return has_every_key() && !has("base") && !has(kPrintedKey) &&
+         (has("source_shutter") || !has("shutter"));
 }
 
 bool ShotText::has_any_keys() const {

@@ -14,10 +14,21 @@ namespace ferry {
 Shot named_shot(std::span<const NamedShot> scene_shots, const std::string& name);
 
 struct LaidShot {
-  Shot shot;  // It has passed `check_shot`, and has nothing that serves only to lay a file over it.
+  Shot shot;                         // It has passed `check_shot`.
   std::vector<LightInFile> origins;  // One for each light, if they were wanted.
   double frame = kBeforeAnyKey;      // At which the file's keys were taken.
 };
+
+// Takes out of the shot all that serves only to lay a text over it.
+void finish_laying(LaidShot& laid);
+
+// The keys that every version of Ferry has written in every shot. A text that has them all is taken
+// to be one that Ferry wrote.
+inline constexpr std::string_view kKeysOfAWholeShot[] = {
+    "resolution",  "spp",         "bounces",        "seed",     "clamp",
+    "regularize",  "crop",        "overscan",       "aovs",     "transparent_sky",
+    "half_floats", "color_space", "convert_colors", "filter",   "camera",
+    "lights",      "groups",      "objects",        "materials"};
 
 class ShotText {
  public:
@@ -35,8 +46,11 @@ class ShotText {
   // `source` is for messages. Throws BadInput if the text is not JSON.
   ShotText(std::string text, std::string source);
 
-  // The images still go by the names that the file gives them. Throws BadInput.
+  // Makes a job's shot. The images still go by the names that the file gives them. Throws BadInput.
   LaidShot lay_over(std::span<const NamedShot> scene_shots, const Laying& laying) const;
+  // The whole of laying one shot over another, whatever the file's `base` says. Another text may be
+  // laid over the result, and `finish_laying` makes a job's shot of the last. Throws BadInput.
+  LaidShot lay_over_shot(Shot below, const Laying& laying) const;
 
   // These tell what must be known before there is a scene. None of them checks the file.
 
@@ -57,6 +71,7 @@ class ShotText {
   std::vector<std::string> source_choices() const;
 
  private:
+  bool has_every_key() const;
   void check_choices(const Shot& scenes) const;
   // Why the scene cannot move as the shot needs, or nothing.
   std::string lack_of_motion(const Laying& laying, const Shot& scenes, const Shot& shot) const;

@@ -217,7 +217,7 @@ void ShotOptions::warn_if_frozen(const ShotText& text) const {
   const nlohmann::json& file = text.outline();
   const nlohmann::json camera = file.value("camera", nlohmann::json());
   const bool was_printed = camera.contains("mirrored") && camera.contains("fov_axis");
-  if (!was_printed || has_keys(camera) || file.contains(kPrintedKey)) return;
+  if (!was_printed || has_keys(camera) || is_print_of_an_animation(file)) return;
   if (!warned_of_.insert("camera").second) return;
   print_note(
       "warning: {}: its camera and lights replace the scene's animated ones in every frame. To "

@@ -9,10 +9,10 @@ namespace {
 // complete. A text that fails this test may be complete too.
 bool is_plainly_complete(std::string_view text) {
   const auto has = [&](std::string_view part) { return text.find(part) != text.npos; };
-  return text.starts_with("{\n  \"resolution\": ") && has("\n  \"camera\": {") &&
-         has("\n  \"lights\": [") && has("\n  \"groups\": [") && has("\n  \"objects\": [") &&
-         has("\n  \"materials\": [") && !has("\"base\"") && !has("\"printed\"") &&
-         !has("\"shutter\"") && !has("\"keys\"");
+  const auto has_key = [&](std::string_view key) { return has(fmt::format("\n  \"{}\": ", key)); };
+  return text.starts_with("{\n  \"resolution\": ") &&
+         std::ranges::all_of(kKeysOfAWholeShot, has_key) && has("\n  \"lights\": [") &&
+         !has("\"base\"") && !has("\"printed\"") && !has("\"shutter\"") && !has("\"keys\"");
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "live/shot_file/json_text.h"
 #include "live/shot_file/shot_document.h"
 #include "shading/shot/keyframes.h"
+#include "shading/shot/laid_lists.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {
@@ -69,6 +70,10 @@ Json scenes_light(const Json& document, const std::string& key, const WorkingCop
   return nullptr;
 }
 
+bool is_list_of_names(const Json& json) {
+  return json.is_array() && std::ranges::all_of(json, &Json::is_string);
+}
+
 // The whole light that a change by name makes of `light`, with all the change's keys. At a frame
 // that has no such light, it is {}.
 Json changed_light(Json light, const Json& change) {
@@ -77,6 +82,13 @@ Json changed_light(Json light, const Json& change) {
     at_each_key(changed, [&](Json& values) {
       if (values.contains("type")) return;
       Json whole = values.is_null() || old.is_null() ? Json::object() : old;
+      for (const char* links : {"illuminates", "shadowed_by"}) {
+        if (!is_list_of_names(member(whole, links)) || !is_list_of_names(member(values, links)))
+          continue;
+        auto list = values[links].get<ObjectPatterns>();
+        lay_links_over(whole[links].get<ObjectPatterns>(), list);
+        values[links] = list;
+      }
       if (!whole.empty()) whole.update(values);
       values = std::move(whole);
     });

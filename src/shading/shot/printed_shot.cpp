@@ -20,6 +20,7 @@ using Json = nlohmann::json;
 // The parts of a shot whose values follow the scene one by one. The rest are its "settings".
 constexpr std::array kRecords{"camera", "filter", "fog"};
 constexpr std::array kLists{"lights", "emitters", "groups", "objects", "materials"};
+constexpr std::span kRules = std::span(kLists).subspan<1>();
 
 // A program that rewrites the file may spell 1 as 1.0.
 Json with_real_numbers(Json value) {
@@ -199,6 +200,22 @@ bool holds_only_objects(const Json& json) {
          std::all_of(json.begin(), json.end(), [](const Json& item) { return item.is_object(); });
 }
 
+void check_checksums(const Json& printed, const std::string& source) {
+  const auto is_sound = [&](const char* list) {
+    return !printed.contains(list) || holds_only_objects(printed[list]);
+  };
+  if (!holds_only_objects(printed) || !std::ranges::all_of(kLists, is_sound))
+    (shot_fields::Place(source) / kPrintedKey).fail("must be as `ferry shot` wrote it, or deleted");
+}
+
+// Has an empty list of lights, since there may be a million.
+Json rules_of(const Shot& shot) {
+  return Json::parse(shot_to_json({.materials = shot.materials,
+                                   .groups = shot.groups,
+                                   .objects = shot.objects,
+                                   .emitters = shot.emitters}));
+}
+
 std::string checksums_of_list(const Json& items) {
   std::vector<std::string> lines = labels_of(items);
   for (size_t i = 0; i < lines.size(); ++i)
@@ -221,17 +238,20 @@ std::string printed_shot(Shot shot, const std::string& name) {
   std::erase(shot.source_choices, kDriftChoice);
   if (is_animated) shot.idle_lights.clear();
   std::string text = shot_to_file_text(shot);
-  if (!is_animated) return text;
 
-  Json settings = Json::parse(text);
+  Json settings = is_animated ? Json::parse(text) : rules_of(shot);
   std::vector<std::string> parts;
   const auto add = [&](const char* part, const std::string& checksums) {
     parts.push_back(fmt::format("\n    \"{}\": {}", part, checksums));
     settings.erase(part);
   };
-  for (const char* part : kRecords) add(part, checksums_of(settings[part]).dump());
-  for (const char* part : kLists) add(part, checksums_of_list(settings[part]));
-  add("settings", checksums_of(settings).dump());
+  if (is_animated) {
+    for (const char* part : kRecords) add(part, checksums_of(settings[part]).dump());
+    for (const char* part : kLists) add(part, checksums_of_list(settings[part]));
+    add("settings", checksums_of(settings).dump());
+  } else {
+    for (const char* part : kRules) add(part, checksums_of_list(settings[part]));
+  }
   text.erase(text.rfind("\n}"));
   if (!name.empty()) text += fmt::format(",\n  \"base\": {}", Json(name).dump());
   return text + fmt::format(",\n  \"{}\": {{{}}}\n}}\n", kPrintedKey, fmt::join(parts, ","));
@@ -241,11 +261,7 @@ FollowedShot following_the_scene(std::string_view text, const std::string& sourc
                                  const Shot& scenes) {
   Json file = Json::parse(text, nullptr, /*allow_exceptions=*/true, /*ignore_comments=*/true);
   const Json printed = std::move(file[std::string(kPrintedKey)]);
-  const auto is_sound = [&](const char* list) {
-    return !printed.contains(list) || holds_only_objects(printed[list]);
-  };
-  if (!holds_only_objects(printed) || !std::ranges::all_of(kLists, is_sound))
-    (shot_fields::Place(source) / kPrintedKey).fail("must be as `ferry shot` wrote it, or deleted");
+  check_checksums(printed, source);
 
   keep_only_edits(file, member(printed, "settings"));
   for (const char* part : kRecords) {
@@ -265,6 +281,27 @@ FollowedShot following_the_scene(std::string_view text, const std::string& sourc
   }
   followed.text = file.dump();
   return followed;
+}
+
+std::string rules_following_the_scene(const Json& outline, const std::string& source,
+                                      const Shot& scenes) {
+  const Json& printed = member(outline, std::string(kPrintedKey));
+  check_checksums(printed, source);
+  const Json scene = rules_of(scenes);
+  Json rules = Json::object();
+  std::map<size_t, std::string> no_diversions;
+  for (const std::string part : kRules) {
+    if (!member(outline, part).is_array() || !printed.contains(part)) continue;
+    rules[part] = outline[part];
+    follow_list(rules[part], member(scene, part), printed[part], no_diversions);
+  }
+  return rules.dump();
+}
+
+bool is_print_of_an_animation(const Json& outline) {
+  const Json& printed = member(outline, std::string(kPrintedKey));
+  const auto has = [&](const char* part) { return printed.contains(part); };
+  return has("lights") || has("settings") || std::ranges::any_of(kRecords, has);
 }
 
 }  // namespace ferry

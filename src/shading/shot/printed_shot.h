@@ -9,7 +9,9 @@
 
 // A shot that is printed from one frame of an animated file must not hold anything at that frame.
 // So it has a checksum of each of its values, which tells what has been edited since. The rest goes
-// on following the scene. See journal/printed-shots.md.
+// on following the scene. The print of a still has checksums only for its rules, which are its
+// lists other than the lights, so that it drops no rule that the scene gains later. See
+// journal/printed-shots.md.
 namespace ferry {
 
 inline constexpr std::string_view kPrintedKey = "printed";
@@ -37,5 +39,11 @@ struct FollowedShot {
 // have accepted the text. Throws BadInput.
 FollowedShot following_the_scene(std::string_view text, const std::string& source,
                                  const Shot& scenes);
+// The same for its rules alone. `outline` is the file, which need not have its lights. The result
+// is for `ShotExtras::lists`.
+std::string rules_following_the_scene(const nlohmann::json& outline, const std::string& source,
+                                      const Shot& scenes);
+// Whether the file has checksums for more than its rules.
+bool is_print_of_an_animation(const nlohmann::json& outline);
 
 }  // namespace ferry

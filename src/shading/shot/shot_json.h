@@ -25,10 +25,13 @@ struct ShotExtras {
   std::optional<bool> has_vectors;  // Whether its `aovs` will be replaced by some with `motion`.
   // Changes to some of the lights that it lists, by their places, as `lights` by name has them.
   std::map<size_t, std::string> light_changes;
+  // Whether its lists already have all that they are to keep of the shot below, as a print's do.
+  bool has_whole_lists = false;
+  std::string lists;  // A JSON object, whose lists stand in for those of the text.
 };
 
 // Whatever the text leaves out is taken from the shot that it names as its "base", or else from
-// `defaults`. A list of lights replaces the whole list.
+// `defaults`. A list of lights replaces the whole list, and the others are added to (laid_lists.h).
 // Throws BadInput with `source` and the place: a line and column, or a path such as
 // lights[3].radius. Unknown keys are errors. The result has passed `check_shot`. Values may have
 // keys (keyframes.h) only if a frame is given.

@@ -5,6 +5,7 @@
 #include "shading/shot/courses.h"
 #include "shading/shot/item_matching.h"
 #include "shading/shot/keyframes.h"
+#include "shading/shot/laid_lists.h"
 #include "shading/shot/light_identity.h"
 #include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_json.h"
@@ -270,6 +271,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     if (has_keys(pose_in(item))) moving[index] = item.dump();
   };
   Json keyed = parse_strict_json(json, source, {"lights", take_light});
+  if (!extras.lists.empty()) keyed.update(Json::parse(extras.lists));
   if (keyed.contains("keys"))
     (place / "keys").fail("a whole shot cannot have keys; give them to the values that change");
   for (const char* part : {"lights", "emitters"}) {
@@ -314,7 +316,9 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     }
     shot.idle_lights.clear();
   }
+  InheritedLists inherited(document, place, extras.has_whole_lists, shot);
   const std::optional<double> shutter = read_settings(document, place, shot);
+  inherited.put_under(shot, source);
   if (shutter) shorten_shutter(document, *shutter, shot);
   if (document.contains("lights")) shot.lights = std::move(lights);
 
@@ -351,6 +355,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   for (const std::string& group : keyed_groups) {
     if (LightGroups::is_a_name(group)) shot.idle_lights.push_back({.group = group});
   }
+  inherited.put_groups_under(shot);
   check_shot(shot, source);
   return shot;
 }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "shading/lights/aim.h"
+#include "shading/shot/laid_lists.h"
 #include "shading/shot/mesh_pose.h"
 #include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_json.h"
@@ -363,6 +364,7 @@ std::optional<double> read_settings(const Json& document, const Place& place, Sh
   std::string schema;  // For editors, which then check and complete the file.
   object("$schema", schema, {});
   object.find(kPrintedKey);
+  object.find(kReplacesKey);
   Shot scaled{.width = shot.width, .height = shot.height};
   scaled.crop = shot.crop;
   scaled.overscan = shot.overscan;
@@ -384,9 +386,13 @@ void read_camera(const Json& json, const Place& place, CameraSettings& camera) {
 void read_light(const Json& json, const Place& place, Light& light) { read(json, place, light); }
 
 void read_light_change(const Json& json, const Place& place, Light& light) {
+  const std::optional<ObjectPatterns> illuminated = light.illuminates;
+  const std::optional<ObjectPatterns> shading = light.shadowed_by;
   ObjectReader object(json, place);
   read_keys(object, place, light);
   object.refuse_unknown_keys();
+  if (json.contains("illuminates")) lay_links_over(illuminated, light.illuminates.value());
+  if (json.contains("shadowed_by")) lay_links_over(shading, light.shadowed_by.value());
 }
 
 Shot parse_recorded_shot(std::string_view json, const std::string& source) {
