@@ -2,6 +2,7 @@
 
 #include "base/math/elementary.h"
 #include "geometry/slab.h"
+#include "shading/shot/up_axis.h"
 
 namespace ferry {
 namespace {
@@ -24,8 +25,8 @@ Box world_bounds(const ScenePart& part) {
 void frame(Shot& shot, const SceneDescription& scene) {
   const bool drifts = shot.only_drifts() && !scene.opening_bounds.empty();
   const Box bounds = drifts ? scene.opening_bounds : world_bounds(scene.whole);
-  const bool is_z_up = shot.camera.up == Vec3d{0, 0, 1};
-  const Vec3d zenith = is_z_up ? Vec3d{0, 0, 1} : Vec3d{0, 1, 0};
+  const bool is_z_up = shot.up_axis == UpAxis::kZ;
+  const Vec3d zenith = zenith_of(up_axis_of(shot));
   const Vec3d back = normalize(is_z_up ? Vec3d{0.45, -1, 0.4}
                                        : Vec3d{0.45, 0.4, shot.camera.mirrored ? -1.0 : 1.0});
   const Vec3d right = normalize(cross(zenith, back));
@@ -173,6 +174,9 @@ Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const s
     shot.lights = studio_lights(shot.camera);
     warnings.warn(file, kNoLightWarning);
   }
+  // Most scenes need no key for their axis, and so keep the ids that earlier bakes gave them.
+  shot.up_axis = up_axis_of(shot);
+  if (shot.up_axis == UpAxis::kY && guess_up_axis(shot) == UpAxis::kY) shot.up_axis.reset();
   return shot;
 }
 

@@ -42,7 +42,7 @@ struct ImportOptions {
 
 struct ImportedShot {
   Shot shot;  // It has only the lights that the file has; `bake_files` supplies the defaults.
-  bool has_camera = false;  // If not, only the camera's `up` counts, which is +y or +z.
+  bool has_camera = false;
   // Whether files of this format expect their viewer to light them, even if parts of them glow.
   bool emission_may_be_ornament = false;
   bool is_dark_on_purpose = false;  // It has a light that is switched off at this frame.

@@ -22,8 +22,9 @@ struct LoadedShot {
   // The blobs of the images that it brings.
   std::shared_ptr<const std::vector<Bytes>> files = std::make_shared<const std::vector<Bytes>>();
   std::shared_ptr<const LiveScene> scene = std::make_shared<const LiveScene>();
-  std::vector<LightInFile> origins;  // These two are as in LaidShot.
+  std::vector<LightInFile> origins;  // These three are as in LaidShot.
   double frame = kBeforeAnyKey;
+  UpAxis up_axis = UpAxis::kY;
 };
 
 }  // namespace ferry

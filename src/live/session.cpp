@@ -459,6 +459,7 @@ void Session::adopt_text(const std::string& text) {
 void Session::summarize() {
   summary_ = summarize_shot(shot_.shot, copy_, saved_, light_ids_, glowing_,
                             {sought_, soloed_light_, soloed_emitter_});
+  summary_["up_axis"] = shot_.up_axis == UpAxis::kZ ? "z" : "y";
 }
 
 void Session::render() {

@@ -11,6 +11,7 @@
 #include "shading/shot/light_identity.h"
 #include "shading/shot/shot_images.h"
 #include "shading/shot/strict_json.h"
+#include "shading/shot/up_axis.h"
 
 namespace ferry {
 namespace {
@@ -27,6 +28,7 @@ Shot parse_scene_shot(const NamedShot& named) {
     throw BadInput("{}: names the file {}, but a scene must bring its own images", source,
                    as_plain_text(image));
   });
+  set_up_axis(shot, shot.up_axis ? *shot.up_axis : guess_up_axis(shot));
   return shot;
 }
 
@@ -77,8 +79,9 @@ LaidShot ShotText::lay_over(std::span<const NamedShot> scene_shots, const Laying
 LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
   const bool lists_lights = member(outline(), "lights").is_array();
   if (laying.wants_origins && !lists_lights) identify_lights(below.lights);
+  if (const std::optional<UpAxis> axis = own_up_axis()) set_up_axis(below, *axis);
 
-  LaidShot laid{.frame = laying.frame.value_or(kBeforeAnyKey)};
+  LaidShot laid{.frame = laying.frame.value_or(kBeforeAnyKey), .up_axis = up_axis_of(below)};
   const std::string source =
       laying.frame ? fmt::format("{}, at frame {}", source_, laid.frame) : source_;
   const bool has_checksums = outline().contains(kPrintedKey);
@@ -115,6 +118,7 @@ LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
 
 void finish_laying(LaidShot& laid) {
   laid.shot.source_choices.clear();
+  laid.shot.up_axis.reset();
   keep_only_idle_groups(laid.shot);
   for (size_t i = 0; i < laid.origins.size(); ++i) laid.origins[i].id = laid.shot.lights[i].id;
   for (Light& light : laid.shot.lights) light.id = std::string();
@@ -125,9 +129,18 @@ bool ShotText::has_every_key() const {
   return std::ranges::all_of(kKeysOfAWholeShot, has) && member(outline(), "lights").is_array();
 }
 
+// Where Ferry writes no axis, it leaves out of its lights the values that are usual for +y.
+std::optional<UpAxis> ShotText::own_up_axis() const {
+  const Json& axis = member(outline(), "up_axis");
+  if (axis.is_object()) (Place(source_) / "up_axis").fail("must be y or z, and cannot have keys");
+  if (axis == "z") return UpAxis::kZ;
+  if (axis == "y" || outline().contains(kPrintedKey) || has_every_key()) return UpAxis::kY;
+  return std::nullopt;
+}
+
 bool ShotText::is_complete() const {
   const auto has = [&](std::string_view key) { return outline().contains(key); };
-  return has_every_key() && !has("base") && !has(kPrintedKey) &&
+  return has_every_key() && !has("up_axis") && !has("base") && !has(kPrintedKey) &&
          (has("source_shutter") || !has("shutter"));
 }
 

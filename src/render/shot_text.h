@@ -17,6 +17,7 @@ struct LaidShot {
   Shot shot;                         // It has passed `check_shot`.
   std::vector<LightInFile> origins;  // One for each light, if they were wanted.
   double frame = kBeforeAnyKey;      // At which the file's keys were taken.
+  UpAxis up_axis = UpAxis::kY;
 };
 
 // Takes out of the shot all that serves only to lay a text over it.
@@ -72,6 +73,7 @@ class ShotText {
 
  private:
   bool has_every_key() const;
+  std::optional<UpAxis> own_up_axis() const;
   void check_choices(const Shot& scenes) const;
   // Why the scene cannot move as the shot needs, or nothing.
   std::string lack_of_motion(const Laying& laying, const Shot& scenes, const Shot& shot) const;

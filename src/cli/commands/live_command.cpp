@@ -85,7 +85,8 @@ class SessionScene {
     return {.shot = std::move(laid.shot),
             .scene = scene_,
             .origins = std::move(laid.origins),
-            .frame = laid.frame};
+            .frame = laid.frame,
+            .up_axis = laid.up_axis};
   }
 
  private:

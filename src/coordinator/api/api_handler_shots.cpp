@@ -12,7 +12,8 @@ bool is_plainly_complete(std::string_view text) {
   const auto has_key = [&](std::string_view key) { return has(fmt::format("\n  \"{}\": ", key)); };
   return text.starts_with("{\n  \"resolution\": ") &&
          std::ranges::all_of(kKeysOfAWholeShot, has_key) && has("\n  \"lights\": [") &&
-         !has("\"base\"") && !has("\"printed\"") && !has("\"shutter\"") && !has("\"keys\"");
+         !has("\"base\"") && !has("\"printed\"") && !has("\"up_axis\"") && !has("\"shutter\"") &&
+         !has("\"keys\"");
 }
 
 }  // namespace

@@ -325,6 +325,7 @@ class Interpreter {
       options_.times.shutter_close = options_.camera->number("shutterclose", 1);
       options_.camera_to_world = coordinate_systems_["camera"] = {
           *to_world, state_.to_world.end.inverse().value_or(*to_world)};
+      options_.look_at_up = to_world->vector(state_.to_world.look_at_up);
       cameras_medium_ = state_.outside_medium;
     } else if (directive == "Film") {
       options_.film = read();
@@ -375,7 +376,7 @@ class Interpreter {
 
   void fill_with_medium(Statement& shape, const ShapeArrays& arrays) const {
     if (state_.inside_medium == state_.outside_medium || !follows_media()) return;
-    const auto& [start, end] = state_.to_world;
+    const auto& [start, end, look_at_up] = state_.to_world;
     const bool may_fill =
         state_.outside_medium.empty() && state_.prototype == 0 && start.linear == end.linear &&
         start.translation == end.translation &&

@@ -3,6 +3,7 @@
 #include "base/math/elementary.h"
 #include "base/sampling/sampler.h"
 #include "shading/shot/shot_json.h"
+#include "shading/shot/up_axis.h"
 
 namespace ferry::pbrt {
 namespace {
@@ -169,6 +170,17 @@ void read_camera(Statement& statement, const Transform& to_world, Shot& shot,
   statement.report_unused(context, Unsupported::kCamera);
 }
 
+// A pbrt file states no axis. The up vector of its LookAt tells it, unless that leans with the view
+// or the camera looks straight down y.
+UpAxis up_axis_by_camera(const Shot& shot, Vec3d look_at_up) {
+  constexpr double kCosineAlong = 0.9999;
+  const Vec3d up = normalize_or(look_at_up, {});
+  const Vec3d forward = normalize(shot.camera.look_at - shot.camera.position);
+  if (up.y > kCosineAlong) return UpAxis::kY;
+  if (up.z > kCosineAlong && forward.y > -kCosineAlong) return UpAxis::kZ;
+  return guess_up_axis(shot);
+}
+
 }  // namespace
 
 ImportedShot RenderOptions::to_shot(const Context& context) {
@@ -186,6 +198,7 @@ ImportedShot RenderOptions::to_shot(const Context& context) {
     read_camera(*camera, to_world.keys()[0], shot, context);
     shot.camera.motion = to_world.camera_motion(1);
     check_shot({.camera = shot.camera}, camera->place().text());
+    shot.up_axis = up_axis_by_camera(shot, look_at_up);
   }
   return {shot, camera.has_value()};
 }

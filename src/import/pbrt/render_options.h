@@ -10,6 +10,7 @@ namespace ferry::pbrt {
 struct RenderOptions {
   std::optional<Statement> camera;
   CurrentTransform camera_to_world;
+  Vec3d look_at_up;  // In the world, or zero if no LookAt placed the camera.
   Times times;
   bool has_motion = false;  // In the world.
   Statement film;

@@ -29,10 +29,11 @@ Transform take_matrix(Lexer& lexer, const Place& place) {
 }
 
 // From the world to the camera.
-Transform take_look_at(Lexer& lexer, const Place& place) {
+Transform take_look_at(Lexer& lexer, const Place& place, Vec3d& up) {
   const Vec3d eye = take_vector(lexer);
   const Vec3d forward = normalize(take_vector(lexer) - eye);
-  const Vec3d right = normalize(cross(take_vector(lexer), forward));
+  up = take_vector(lexer);
+  const Vec3d right = normalize(cross(up, forward));
   const auto to_camera = Transform{{right, cross(forward, right), forward}, eye}.inverse();
   if (!to_camera) place.fail("LookAt has no direction, or its up vector lies along it");
   return *to_camera;
@@ -69,6 +70,7 @@ TransformKeys CurrentTransform::over(const Times& times) const {
 bool follow_transform_directive(std::string_view directive, const Place& place, Lexer& lexer,
                                 ActiveTimes active, CurrentTransform& current) {
   Transform step;
+  Vec3d up;
   if (directive == "Translate") {
     step = Transform::translate(take_vector(lexer));
   } else if (directive == "Scale") {
@@ -76,7 +78,7 @@ bool follow_transform_directive(std::string_view directive, const Place& place, 
   } else if (directive == "Rotate") {
     step = take_rotation(lexer, place);
   } else if (directive == "LookAt") {
-    step = take_look_at(lexer, place);
+    step = take_look_at(lexer, place, up);
   } else if (directive == "ConcatTransform" || directive == "Transform") {
     step = take_matrix(lexer, place);
   } else if (directive != "Identity") {
@@ -90,6 +92,9 @@ bool follow_transform_directive(std::string_view directive, const Place& place, 
   };
   if (active.start) apply(current.start);
   if (active.end) apply(current.end);
+  if (active.start &&
+      (directive == "LookAt" || directive == "Transform" || directive == "Identity"))
+    current.look_at_up = current.start.vector(up);
   return true;
 }
 

@@ -17,6 +17,7 @@ struct Times {
 struct CurrentTransform {
   Transform start;
   Transform end;
+  Vec3d look_at_up;  // The up vector of its last LookAt, in the space that `start` leads to.
 
   TransformKeys over(const Times& times) const;
 };

@@ -80,9 +80,8 @@ class LightAxes {
 
   Matrix3d operator()(const PointLight& /*point*/) { return {}; }
   Matrix3d operator()(const SpotLight& spot) {
-    const bool is_round = spot.ies.empty() && spot.gobo.empty() && spot.doors.are_open();
     const double size = spot.keeps_radiance && spot.radius > 0 ? spot.radius : 1;
-    return aimed(spot.direction, is_round ? std::nullopt : std::optional(spot.up), size);
+    return aimed(spot.direction, spot.has_a_top() ? std::optional(spot.up) : std::nullopt, size);
   }
   Matrix3d operator()(const DistantLight& sun) { return aimed(sun.direction, {}, 1); }
   Matrix3d operator()(const EnvironmentLight& sky) {
@@ -94,7 +93,7 @@ class LightAxes {
 
  private:
   static std::optional<Vec3d> top_of(const AreaBeam& beam) {
-    return beam.ies.empty() && beam.doors.are_open() ? std::nullopt : std::optional(beam.ies_up);
+    return beam.has_a_top() ? std::optional(beam.ies_up) : std::nullopt;
   }
   static Matrix3d spanned(Vec3d u, Vec3d v) {
     return {u, v, cross(u, v) / std::sqrt(length(cross(u, v)))};

@@ -55,7 +55,7 @@ void describe(Is<SpotLight> auto& light, auto& field) {
   unless_usual(field, "fades_by_angle", light.fades_by_angle, false);
   describe_focus(light, field);
   describe(light.doors, field);
-  const bool is_plain = light.ies.empty() && light.gobo.empty() && light.up == SpotLight{}.up;
+  const bool is_plain = !light.has_a_top() && light.up == SpotLight{}.up;
   if (!kIsBeingRead && is_plain) return;
   field("ies", light.ies, {});
   field("ies_normalized", light.ies_normalized, {});
@@ -116,7 +116,11 @@ void describe(Is<AreaLight> auto& light, auto& field) {
   describe_focus(light.beam, field);
   unless_usual(field, "ies", light.beam.ies, "");
   unless_usual(field, "ies_normalized", light.beam.ies_normalized, true);
-  unless_usual(field, "ies_up", light.beam.ies_up, {0, 1, 0});
+  if (light.beam.has_a_top()) {
+    field("ies_up", light.beam.ies_up, {});  // Its default depends on the scene's axis.
+  } else {
+    unless_usual(field, "ies_up", light.beam.ies_up, {0, 1, 0});
+  }
   unless_usual(field, "axis", light.beam.axis, {});
   describe(light.beam.doors, field);
 }

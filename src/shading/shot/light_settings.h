@@ -47,6 +47,8 @@ struct SpotLight {
   DoorSettings doors;
   bool keeps_radiance = false;  // If so, its intensity follows its ball's area as that grows.
 
+  // Whether its `up` has any effect.
+  bool has_a_top() const { return !ies.empty() || !gobo.empty() || !doors.are_open(); }
   bool has_shown_ball() const { return shows_ball && radius > 0; }
 };
 
@@ -117,6 +119,8 @@ struct AreaBeam {
   Vec3d axis;  // Zero stands for where a disk or a rectangle faces, and for down on other shapes.
   DoorSettings doors;
 
+  // Whether its `ies_up` may have any effect.
+  bool has_a_top() const { return !ies.empty() || !doors.are_open(); }
   bool is_even() const {
     return cone_angle == 180 && cone_softness == 0 && focus == 0 && ies.empty() && doors.are_open();
   }

@@ -36,6 +36,8 @@ inline constexpr size_t kMaxMaterialOverrides = 8192;
 inline constexpr double kShutterOfVectors = 0.5;
 inline constexpr double kSameShutter = 1 + 1e-6;  // One is longer than another by more than this.
 
+enum class UpAxis { kY, kZ };
+
 struct Shot {
   CameraSettings camera;
   PixelFilter filter;
@@ -88,6 +90,7 @@ struct Shot {
   std::vector<std::string> source_choices;
   bool lacks_motion = false;  // It asked for motion that its scene lacks, and that was allowed.
   std::vector<IdleLight> idle_lights;
+  std::optional<UpAxis> up_axis;  // It chooses the defaults of a text that is laid over this shot.
 
   // Of a scene's own shot: whether the scene's motion serves only the vectors of a sharp frame.
   bool only_drifts() const { return source_shutter > 0 && shutter_range[1] == 0; }

@@ -16,6 +16,11 @@ inline Names names_of(ColorSpace) {
   return kNames;
 }
 
+inline Names names_of(UpAxis) {
+  static constexpr std::string_view kNames[] = {"y", "z"};
+  return kNames;
+}
+
 void describe(Is<FogSettings> auto& fog, auto& field) {
   field("density", fog.density, {0});
   field("color", fog.color, kShare);
@@ -53,6 +58,7 @@ void describe(Is<Shot> auto& shot, auto& field) {
   unless_usual(field, "source_choices", shot.source_choices, {});
   unless_usual(field, "lacks_motion", shot.lacks_motion, false);
   unless_usual(field, "shutter_range", shot.shutter_range, {0, 1}, kShare);
+  field("up_axis", shot.up_axis, {});
   field("camera", shot.camera, {});
   if (!std::is_const_v<std::remove_reference_t<decltype(shot)>> || shot.fog.density != 0)
     field("fog", shot.fog, {});

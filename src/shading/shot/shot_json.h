@@ -32,6 +32,7 @@ struct ShotExtras {
 
 // Whatever the text leaves out is taken from the shot that it names as its "base", or else from
 // `defaults`. A list of lights replaces the whole list, and the others are added to (laid_lists.h).
+// The defaults of its lights follow the `up_axis` of `defaults`.
 // Throws BadInput with `source` and the place: a line and column, or a path such as
 // lights[3].radius. Unknown keys are errors. The result has passed `check_shot`. Values may have
 // keys (keyframes.h) only if a frame is given.

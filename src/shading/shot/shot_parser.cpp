@@ -11,6 +11,7 @@
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_reader.h"
 #include "shading/shot/strict_json.h"
+#include "shading/shot/up_axis.h"
 
 // Lays the text of a shot, at one frame, over another shot.
 namespace ferry {
@@ -93,7 +94,8 @@ void forget_motion(const Json& camera, CameraMotion& motion) {
 }
 
 // `change` is a whole light or some of its keys, with its values' own keys still in it.
-void change_light(const Json& change, const Place& place, const Timing& timing, Light& light) {
+void change_light(const Json& change, const Place& place, const Timing& timing, UpAxis axis,
+                  Light& light) {
   const Json values = timing.at_own_time(change, place);
   const bool is_whole = values.contains("type");
   const auto read = is_whole ? read_light : read_light_change;
@@ -102,17 +104,17 @@ void change_light(const Json& change, const Place& place, const Timing& timing, 
     hold_brightness(light, timing.length > 0 ? -timing.opens / timing.length : timing.instant);
   const bool keeps_motion = !is_whole && !values.contains("motion");
   const bool is_diverted = keeps_motion && !light.motion.empty() && !pose_in(values).empty();
-  if (!is_diverted && !timing.changes(change)) return read(values, place, light);
+  if (!is_diverted && !timing.changes(change)) return read(values, place, axis, light);
 
   Light before = light;
   light.motion.clear();
-  read(values, place, light);
+  read(values, place, axis, light);
   if (is_whole) before = light;
   if (!keeps_motion) before.motion.clear();
   const Light at_frame = light;
   set_course(light, before, timing.corners_of(change), [&](Light& now, double time) {
     try {
-      read(timing.at(time, change, place), place, now);
+      read(timing.at(time, change, place), place, axis, now);
     } catch (const BadInput&) {
       now = at_frame;  // It passes through the point that it looks at.
     }
@@ -131,8 +133,12 @@ std::vector<Json> states_of(const Json& change, const Place& place) {
 // of their keys. A light keeps the key by which it is changed, whatever it is named.
 class NamedChanges {
  public:
-  NamedChanges(const Json& changes, const Place& place, const Timing& timing)
-      : keyed_(changes), now_(timing.at_own_time(changes, place)), place_(place), timing_(timing) {}
+  NamedChanges(const Json& changes, const Place& place, const Timing& timing, UpAxis axis)
+      : keyed_(changes),
+        now_(timing.at_own_time(changes, place)),
+        place_(place),
+        timing_(timing),
+        axis_(axis) {}
 
   void apply_to(Shot& shot) {
     for (const auto& change : now_.items()) {
@@ -221,7 +227,7 @@ class NamedChanges {
   void apply(const std::string& key, Light& light) const {
     if (now_[key].contains("type")) light = {.name = key};
     const std::string own_key = key_of(light);
-    change_light(keyed_[key], place_ / key, timing_, light);
+    change_light(keyed_[key], place_ / key, timing_, axis_, light);
     light.id = light.name == own_key ? "" : own_key;
   }
 
@@ -229,6 +235,7 @@ class NamedChanges {
   const Json now_;
   const Place& place_;
   const Timing& timing_;
+  const UpAxis axis_;
   std::set<std::string> shown_;  // The keys that have met a light of each kind.
   std::set<std::string> hidden_;
   std::vector<IdleLight> idle_;
@@ -254,6 +261,7 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
                 const ShotExtras& extras) {
   const Place place(source);
   const Place list = place / "lights";
+  const UpAxis axis = up_axis_of(defaults);
   std::vector<Light> lights;
   std::map<size_t, std::string> moving;  // Their courses must wait until the shutter is known.
   std::set<std::string> keyed_groups;
@@ -264,8 +272,9 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   const auto take_light = [&](const Json& item) {
     const size_t index = lights.size();
     if (index == kMaxEmitters) list.fail("there may be at most {}", kMaxEmitters);
-    if (!frame || !has_keys(item)) return read_light(item, list[index], lights.emplace_back());
-    read_light(at_frame(item, *frame, list[index]), list[index], lights.emplace_back());
+    if (!frame || !has_keys(item))
+      return read_light(item, list[index], axis, lights.emplace_back());
+    read_light(at_frame(item, *frame, list[index]), list[index], axis, lights.emplace_back());
     note_groups(item);
     key_frames.merge(frames_of_keys(item));
     if (has_keys(pose_in(item))) moving[index] = item.dump();
@@ -316,9 +325,11 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
     }
     shot.idle_lights.clear();
   }
+  const CameraSettings inherited_camera = shot.camera;
   InheritedLists inherited(document, place, extras.has_whole_lists, shot);
   const std::optional<double> shutter = read_settings(document, place, shot);
   inherited.put_under(shot, source);
+  keep_horizon(inherited_camera, axis, member(document, "camera"), shot.camera);
   if (shutter) shorten_shutter(document, *shutter, shot);
   if (document.contains("lights")) shot.lights = std::move(lights);
 
@@ -347,9 +358,9 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   }
   for (const auto* changes : {&std::as_const(moving), &extras.light_changes}) {
     for (const auto& [index, change] : *changes)
-      change_light(Json::parse(change), list[index], timing, shot.lights.at(index));
+      change_light(Json::parse(change), list[index], timing, axis, shot.lights.at(index));
   }
-  if (!named_lights.is_null()) NamedChanges(named_lights, list, timing).apply_to(shot);
+  if (!named_lights.is_null()) NamedChanges(named_lights, list, timing, axis).apply_to(shot);
   if (is_sharp && moves(shot)) shot.shutter_range = {0, 0};
 
   for (const std::string& group : keyed_groups) {

@@ -11,6 +11,7 @@
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_size.h"
 #include "shading/shot/strict_json.h"
+#include "shading/shot/up_axis.h"
 
 namespace ferry {
 namespace {
@@ -161,6 +162,8 @@ class ObjectReader {
     if (!json.is_object()) wrong_kind(json, place, "an object");
   }
 
+  const Json& json() const { return json_; }
+
   const Json* find(std::string_view key) {
     known_.push_back(key);
     const auto found = json_.find(key);
@@ -246,7 +249,8 @@ void read(const Json& json, const Place& place, ObjectSetting& object) {
 }
 
 // These keys are other ways to say how a light is turned, so a Light does not keep them.
-void read_turn(ObjectReader& /*object*/, const Place& /*place*/, auto& /*source*/) {}
+void read_turn(ObjectReader& /*object*/, const Place& /*place*/, Vec3d /*zenith*/,
+               auto& /*source*/) {}
 
 std::optional<Vec3d> read_point(ObjectReader& object, const Place& place, std::string_view key,
                                 double most = Rule::kLargest) {
@@ -263,24 +267,24 @@ Vec3d direction_to(Vec3d look_at, Vec3d from, const Place& place) {
   return normalize(look_at - from);
 }
 
-void read_turn(ObjectReader& object, const Place& place, SpotLight& spot) {
+void read_turn(ObjectReader& object, const Place& place, Vec3d /*zenith*/, SpotLight& spot) {
   if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
     spot.direction = direction_to(*look_at, spot.position, place);
 }
 
-void read_turn(ObjectReader& object, const Place& place, DistantLight& distant) {
+void read_turn(ObjectReader& object, const Place& place, Vec3d /*zenith*/, DistantLight& distant) {
   const std::optional<Vec3d> position = read_point(object, place, "position");
   if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
     distant.direction = direction_to(*look_at, position.value_or(Vec3d{}), place);
 }
 
-void read_turn(ObjectReader& object, const Place& place, DiskShape& disk) {
+void read_turn(ObjectReader& object, const Place& place, Vec3d /*zenith*/, DiskShape& disk) {
   if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
     disk.normal = direction_to(*look_at, disk.center, place);
 }
 
-void read_turn(ObjectReader& object, const Place& place, RectangleShape& rectangle) {
-  const Vec3d up = read_point(object, place, "up").value_or(Vec3d{0, 1, 0});
+void read_turn(ObjectReader& object, const Place& place, Vec3d zenith, RectangleShape& rectangle) {
+  const Vec3d up = read_point(object, place, "up").value_or(zenith);
   const std::optional<Vec3d> look_at = read_point(object, place, "look_at");
   if (!look_at) return;
   const Aim aim(direction_to(*look_at, rectangle.center, place), up);
@@ -288,16 +292,17 @@ void read_turn(ObjectReader& object, const Place& place, RectangleShape& rectang
   rectangle.edge_v = aim.up * length(rectangle.edge_v);
 }
 
-void read_turn(ObjectReader& object, const Place& place, AreaLight& area) {
-  std::visit([&](auto& shape) { read_turn(object, place, shape); }, area.shape);
+void read_turn(ObjectReader& object, const Place& place, Vec3d zenith, AreaLight& area) {
+  std::visit([&](auto& shape) { read_turn(object, place, zenith, shape); }, area.shape);
 }
 
-void read_turn(ObjectReader& object, const Place& place, EnvironmentLight& environment) {
+void read_turn(ObjectReader& object, const Place& place, Vec3d zenith,
+               EnvironmentLight& environment) {
   double degrees = 0;
   object("rotation", degrees, {});
   if (std::abs(degrees) > 360) (place / "rotation").fail("must be from -360 to 360");
   if (degrees != 0)
-    environment.to_world = Transform::rotate(degrees, {0, 1, 0}).linear * environment.to_world;
+    environment.to_world = Transform::rotate(degrees, zenith).linear * environment.to_world;
 }
 
 // The keys of a disk. See mesh_pose.h.
@@ -322,13 +327,22 @@ void read_pose_of_mesh(ObjectReader& object, const Place& place, Light& light) {
   give_mesh_a_radius(*radius, light);
 }
 
-void read_keys(ObjectReader& object, const Place& place, Light& light) {
+void read_keys(ObjectReader& object, const Place& place, UpAxis axis, Light& light) {
+  const IdleBearings bearings(light);
   shot_fields::describe(light, object);
+  bearings.settle(axis, object.json(), light);
   if (mesh_of(light) != nullptr) read_pose_of_mesh(object, place, light);
-  std::visit([&](auto& source) { read_turn(object, place, source); }, light.source);
+  std::visit([&](auto& source) { read_turn(object, place, zenith_of(axis), source); },
+             light.source);
 }
 
 void read(const Json& json, const Place& place, Light& light) {
+  read_light(json, place, UpAxis::kY, light);
+}
+
+}  // namespace
+
+void read_light(const Json& json, const Place& place, UpAxis axis, Light& light) {
   static const std::array<decltype(Light::source), std::size(shot_fields::kLightTypes)> kDefaults =
       {PointLight{},
        SpotLight{},
@@ -342,14 +356,13 @@ void read(const Json& json, const Place& place, Light& light) {
   const Json* type = object.find("type");
   if (!type) place.fail("needs a \"type\": one of {}", fmt::join(shot_fields::kLightTypes, ", "));
   light.source = kDefaults[read_choice(*type, shot_fields::kLightTypes, place / "type")];
+  turn_defaults(axis, light);
   // A profile has its own falloff, so no cone cuts it unless the shot gives one.
   if (auto* spot = std::get_if<SpotLight>(&light.source); spot != nullptr && json.contains("ies"))
     spot->inner_angle = spot->outer_angle = 180;
-  read_keys(object, place, light);
+  read_keys(object, place, axis, light);
   object.finish();
 }
-
-}  // namespace
 
 std::optional<std::string> read_base(const Json& document, const Place& place) {
   std::optional<std::string> base;
@@ -383,13 +396,11 @@ void read_camera(const Json& json, const Place& place, CameraSettings& camera) {
   read(json, place, camera);
 }
 
-void read_light(const Json& json, const Place& place, Light& light) { read(json, place, light); }
-
-void read_light_change(const Json& json, const Place& place, Light& light) {
+void read_light_change(const Json& json, const Place& place, UpAxis axis, Light& light) {
   const std::optional<ObjectPatterns> illuminated = light.illuminates;
   const std::optional<ObjectPatterns> shading = light.shadowed_by;
   ObjectReader object(json, place);
-  read_keys(object, place, light);
+  read_keys(object, place, axis, light);
   object.refuse_unknown_keys();
   if (json.contains("illuminates")) lay_links_over(illuminated, light.illuminates.value());
   if (json.contains("shadowed_by")) lay_links_over(shading, light.shadowed_by.value());

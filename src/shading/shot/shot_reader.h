@@ -20,7 +20,9 @@ std::optional<double> read_settings(const nlohmann::json& document, const shot_f
 void read_camera(const nlohmann::json& json, const shot_fields::Place& place,
                  CameraSettings& camera);
 // It must have a "type", and all that its type needs.
-void read_light(const nlohmann::json& json, const shot_fields::Place& place, Light& light);
-void read_light_change(const nlohmann::json& json, const shot_fields::Place& place, Light& light);
+void read_light(const nlohmann::json& json, const shot_fields::Place& place, UpAxis axis,
+                Light& light);
+void read_light_change(const nlohmann::json& json, const shot_fields::Place& place, UpAxis axis,
+                       Light& light);
 
 }  // namespace ferry

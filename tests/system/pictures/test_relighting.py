@@ -14,7 +14,7 @@ from random_scenes import RandomScene
 SEEDS = range(*map(int, os.environ.get("FERRY_RELIGHT_SEEDS", "0-4").split("-")))
 SCHEMA = json.loads((pathlib.Path(__file__).parents[3] / "docs/shot.schema.json").read_text())
 # Those that are left out never reach a farm.
-KEYS = sorted(SCHEMA["properties"].keys() - {"$schema", "base", "printed", "replaces", "shutter"})
+KEYS = sorted(SCHEMA["properties"].keys() - {"$schema", "base", "printed", "replaces", "shutter", "up_axis"})
 LIGHT_KEYS = ("exposure", "casts_shadows", "visible_to_camera", "diffuse", "illuminates", "shadowed_by")
 
 

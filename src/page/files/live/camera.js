@@ -29,18 +29,20 @@ function pixelSize(camera, resolution, distance) {
 
 export const distanceOf = (camera) => length(subtract(camera.look_at, camera.position));
 
-// A shot does not say which axis of its world is up. A level camera's horizon is square to that axis,
-// however steeply the camera looks down. Of several such axes, it is the nearest to the camera's `up`.
-function worldUp(camera) {
-  const {right} = axesOf(camera);
+// Gives the scene's axis, unless the camera lies on its side or its head in that world, as in a pbrt file that is X-up.
+// A level camera's horizon is then square to the true axis. Of several such, it is the nearest to the camera's `up`.
+function worldUp(camera, upAxis) {
+  const {right, up} = axesOf(camera);
+  const zenith = upAxis === 'z' ? [0, 0, 1] : [0, 1, 0];
+  if (Math.abs(dot(right, zenith)) < dot(up, zenith) + MOST_ROLL) return zenith;
   const axes = [0, 1, 2].sort((a, b) => Math.abs(camera.up[b]) - Math.abs(camera.up[a]));
   const axis = axes.find((a) => Math.abs(right[a]) < MOST_ROLL && camera.up[a] !== 0) ?? axes[0];
   return camera.up.map((x, other) => other === axis ? Math.sign(x) : 0);
 }
 
 // As on a turntable about `look_at`, so the horizon stays level. The angles are in radians.
-export function orbit(camera, sideways, upward) {
-  const up = worldUp(camera);
+export function orbit(camera, sideways, upward, upAxis) {
+  const up = worldUp(camera, upAxis);
   const offset = subtract(camera.position, camera.look_at);
   const across = cross(up, offset);
   const tilt = Math.atan2(length(across), dot(up, offset));

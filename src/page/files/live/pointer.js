@@ -70,7 +70,7 @@ export class Pointer {
     const moved = (x, y) => {
       if (event.button === 1 || event.shiftKey) return pan(camera, resolution, x, y);
       if (event.button === 2) return dolly(camera, 2 ** ((y - x) * from.zoom * DOLLY_STOPS));
-      return orbit(camera, x * from.zoom * ORBIT_RADIANS, y * from.zoom * ORBIT_RADIANS);
+      return orbit(camera, x * from.zoom * ORBIT_RADIANS, y * from.zoom * ORBIT_RADIANS, session.state.shot.up_axis);
     };
     return {move: ({x, y}) => {
       view.pick = null;

@@ -159,10 +159,9 @@ class Framing:
         pixel_aspect = self._settings.get("pixelAspectRatio", 1)
         if not min(pixel_aspect, *resolution or (1,)) > 0:
             raise StageError("its render settings: resolution and pixelAspectRatio must be positive")
+        axis = {"up_axis": "z"} if UsdGeom.GetStageUpAxis(self._context.stage.usd) == "Z" else {}
         if not self.has_camera:
-            is_z_up = UsdGeom.GetStageUpAxis(self._context.stage.usd) == "Z"
-            camera = {"up": [0, 0, 1], "look_at": [0, 1, 0]} if is_z_up else {}
-            return {"camera": camera | {"pixel_aspect": pixel_aspect}} | (
+            return axis | {"camera": {"pixel_aspect": pixel_aspect}} | (
                 self._window_keys(*resolution) if resolution else {}
             )
         prim = self._prim()
@@ -173,7 +172,7 @@ class Framing:
             if policy == "adjustPixelAspectRatio":
                 pixel_aspect = across / high * height / width
             camera = self._camera_keys(prim, policy, pixel_aspect * width / height)
-            return {"camera": camera | {"pixel_aspect": pixel_aspect}} | self._window_keys(width, height)
+            return axis | {"camera": camera | {"pixel_aspect": pixel_aspect}} | self._window_keys(width, height)
 
     def _prim(self) -> Usd.Prim:
         prim = self._context.stage.find(self._path)
