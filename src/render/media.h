@@ -16,11 +16,21 @@ class Media {
     float unscattered = 1;
   };
 
+  // What the shot's `objects` say of the air.
+  struct ViewOfAir {
+    bool is_hidden = false;
+    bool is_seen_by_camera = true;
+    bool is_holdout = false;  // It dims the camera's rays, and adds nothing to them.
+    bool shows_before_holdouts = false;
+  };
+
   Media(const Shot& shot, const SceneIndex& scene, const MaterialOverrides& materials,
         const ObjectRules& objects)
       : materials_(materials),
         objects_(objects),
-        fog_(shot.fog, scene.origin(), scene.lasting_hull()) {}
+        view_of_air_(view_of_fog(shot, objects)),
+        fog_(view_of_air_.is_hidden ? FogSettings{} : shot.fog, scene.origin(),
+             scene.lasting_hull()) {}
 
   static bool scatter_in(const Shot& shot) { return shot.fog.density > 0; }
   bool scatter() const { return fog_.is_there(); }
@@ -28,6 +38,7 @@ class Media {
 
   // The medium that is outside every solid, and the name by which lights are linked to it.
   const Fog& air() const { return fog_; }
+  const ViewOfAir& view_of_air() const { return view_of_air_; }
   LinkClass unlinked_from_air() const { return objects_.unlinked(name_key(kNameOfFog)); }
 
   // For a ray that starts within `solids`, and leaves none of those that are among `blockers`. The
@@ -41,8 +52,18 @@ class Media {
   }
 
  private:
+  static ViewOfAir view_of_fog(const Shot& shot, const ObjectRules& objects) {
+    if (!shot.fog.obeys_objects) return {};
+    const NameKey fog = name_key(kNameOfFog);
+    return {.is_hidden = objects.is_hidden(fog),
+            .is_seen_by_camera = objects.sees(Sight::kCamera, fog),
+            .is_holdout = objects.is_holdout(fog),
+            .shows_before_holdouts = true};
+  }
+
   const MaterialOverrides& materials_;
   const ObjectRules& objects_;
+  ViewOfAir view_of_air_;
   Fog fog_;
 };
 

@@ -119,6 +119,7 @@ LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
 void finish_laying(LaidShot& laid) {
   laid.shot.source_choices.clear();
   laid.shot.up_axis.reset();
+  laid.shot.fog.obeys_objects = laid.shot.fog.density > 0 && !laid.shot.objects.empty();
   keep_only_idle_groups(laid.shot);
   for (size_t i = 0; i < laid.origins.size(); ++i) laid.origins[i].id = laid.shot.lights[i].id;
   for (Light& light : laid.shot.lights) light.id = std::string();

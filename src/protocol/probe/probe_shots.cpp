@@ -228,7 +228,7 @@ Shot unshaded(Shot shot) {
 
 // Every kind of ray is scattered, and there is something that each does not see.
 Shot partly_seen(Shot shot) {
-  shot.fog = {.density = 0.1};
+  shot.fog = {.density = 0.1, .obeys_objects = true};
   shot.materials = {{"*",
                      {{"transmission_weight", 0.3f},
                       {"diffuse_transmission", Rgb::gray(0.5f)},
@@ -243,7 +243,8 @@ Shot partly_seen(Shot shot) {
                   {.name = "*r*",
                    .visible_in_translucency = false,
                    .visible_in_reflections = false,
-                   .visible_in_media = false}};
+                   .visible_in_media = false},
+                  {.name = "fog", .holdout = true}};
   return shot;
 }
 
@@ -288,7 +289,8 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
   plan.camera.near_clip = 8;
   plan.camera.far_clip = 9.3;
   plan.camera.motion = {{.orthographic_height = 1}, {{{.orthographic_height = -1}, 0.5}}};
-  plan.fog = {.density = 0.02, .up = {0.2, 1, 0.1}};
+  plan.fog = {.density = 0.02, .up = {0.2, 1, 0.1}, .obeys_objects = true};
+  plan.objects.push_back({.name = "floor", .holdout = true});
   plan.filter = {PixelFilter::Shape::kBox, 0.05};
   return {lens,
           pinhole,

@@ -17,7 +17,8 @@ LinkClass glass_at(const CountedLights& counted, size_t place) {
 // Changes the traits of the objects that each pattern matches, in the shot's order.
 class ObjectRules::Builder {
  public:
-  Builder(ObjectRules& rules, const NameList& objects) : rules_(rules), finder_(objects) {}
+  Builder(ObjectRules& rules, const NameList& objects)
+      : rules_(rules), objects_(objects), finder_(objects) {}
 
   void apply(const ObjectSetting& setting) {
     const auto change = [&](Traits& traits) {
@@ -34,7 +35,14 @@ class ObjectRules::Builder {
       finder_.spend(rules_.by_name_.size());
       return for_all(change);
     }
-    const std::span also(&kNameOfShotLights, parts_sight_from_shadow(setting) ? 0 : 1);
+    std::span<const std::string_view> also = kNamesOfShotObjects;
+    if (parts_sight_from_shadow(setting)) {
+      also = {};
+      if (setting.name == kNameOfFog && !objects_.may_have(setting.name)) {
+        throw BadInput(
+            R"(in "objects", the fog takes only "visible", "visible_to_camera" and "holdout"; a light's "illuminates" and "shadowed_by" can leave it out)");
+      }
+    }
     for (Traits* traits : matches(setting.name, "objects", also)) change(*traits);
   }
 
@@ -123,6 +131,7 @@ class ObjectRules::Builder {
   }
 
   ObjectRules& rules_;
+  const NameList& objects_;
   ObjectFinder finder_;
 };
 

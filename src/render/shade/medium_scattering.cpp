@@ -28,22 +28,25 @@ MediumScattering::MediumScattering(const Frame& frame, const Packet& packet, Mas
       opacity_[lane] = opacity_of(profile(lane).depth_at(packet.distance[lane]));
   }
   lanes_ = gather([&](int lane) { return opacity_[lane] > 0x1p-40; });
+  const Media::ViewOfAir& view = frame.media.view_of_air();
+  if (!view.is_seen_by_camera) lanes_ = lanes_ && 0 < packet.bounce;
+  shown_ = view.is_holdout ? lanes_ && 0 < packet.bounce : lanes_;
 }
 
 Mask MediumScattering::sample_lights(Texturing& texturing) const {
-  if (!any(lanes_)) return false;
+  if (!any(shown_)) return false;
   const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kMediumPlaceNumbers));
   const std::array<Floats, 4> v = sampler_.draw(packet_.numbers(kMediumLightNumbers));
   PerLane<LightSegment> segments;
   const Floats times = packet_.times_for_lights(frame_);
-  for (const int lane : lanes_) {
+  for (const int lane : shown_) {
     segments[lane] = segment(lane);
     segments[lane].time = times[lane];
   }
   const PerLane<ChosenLight> chosen =
-      frame_.lights.choose(lanes_, segments, unlinked_, {u[0], u[2]});
+      frame_.lights.choose(shown_, segments, unlinked_, {u[0], u[2]});
   PerLane<Point> points;
-  for (const int lane : lanes_)
+  for (const int lane : shown_)
     points[lane] = choose_point(lane, segments[lane], chosen[lane], u[1][lane]);
 
   const Floats weight = gather(points, &Point::weight);
@@ -89,6 +92,7 @@ void MediumScattering::sample_phase() const {
     if (u[2][lane] >= opacity_[lane]) continue;
 
     landing.scatter.next.reset();
+    if (!shown_[lane]) continue;
     const PathRay& path = *landing.path;
     const double distance = profile(lane).distance_at(depth_of(u[2][lane]));
     const std::optional<Ray> from = ray_at(lane, distance);

@@ -43,6 +43,7 @@ class MediumScattering {
   const WideRgb scattered_;  // The paths' throughput, times the medium's colour.
   PerLane<double> opacity_{};
   Mask lanes_;
+  Mask shown_;  // Those of them on which the medium is not held out.
 };
 
 }  // namespace ferry

@@ -108,6 +108,7 @@ struct Packet {
           media.along(paths[lane]->ray, distance[lane], paths[lane]->solids,
                       paths[lane]->role == PathRay::Role::kDirect ? 0 : ObjectRules::kEveryObject);
     unscattered = gather(passages, &Media::Passage::unscattered);
+    if (!media.view_of_air().is_seen_by_camera) unscattered = select(bounce == 0, 1, unscattered);
     throughput *= gather(passages, &Media::Passage::unabsorbed);
     if (any(minor)) dim_by_spent_fog();
   }

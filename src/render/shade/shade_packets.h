@@ -18,9 +18,13 @@ void Shader::through_media(Packet& packet, Shade shade_landings) {
   texturing_.begin_packet();
   meeting_.clear();
   if (frame_.has_media) packet.cross(frame_.media);
+  const Mask landed = packet.live;
   shade_landings();
-  const Mask live = packet.live;  // Less those that were held out, or have forked.
   if (!frame_.media.scatter()) return;
+  // The packet has lost the lanes that were held out or have forked. A camera's ray never forks.
+  Mask live = packet.live;
+  if (frame_.media.view_of_air().shows_before_holdouts)
+    live = live || (landed && packet.bounce == 0);
   const MediumScattering medium(frame_, packet, live);
   const Mask lacking = medium.sample_lights(texturing_);
   medium.sample_phase();

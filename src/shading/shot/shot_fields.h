@@ -28,6 +28,7 @@ void describe(Is<FogSettings> auto& fog, auto& field) {
   field("height", fog.height, {});
   field("falloff", fog.falloff, {0});
   field("up", fog.up, {});
+  unless_usual(field, "obeys_objects", fog.obeys_objects, false);
 }
 
 void describe(Is<Shot> auto& shot, auto& field) {
