@@ -35,9 +35,7 @@ Image image_header(const Shot& shot, const BlobId& scene) {
       image.half_channels.insert(channel.name);
   }
   image.channels.try_emplace(kSamplesChannel);
-  // A farm records no clipping planes, so every image gives them as zero.
-  CameraSettings camera = shot.camera;
-  camera.near_clip = camera.far_clip = 0;
+  const CameraSettings camera = shot.camera.during(shot.shutter_range[0], shot.shutter_range[1]);
   image.attributes = {{"ferry:scene", scene.hex()},
                       {"ferry:seed", std::to_string(shot.seed)},
                       {"ferry:samples", static_cast<int>(shot.samples)},

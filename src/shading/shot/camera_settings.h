@@ -83,6 +83,10 @@ struct CameraSettings {
   // Moves the frame to the right and up on the film, in lengths of the side that `fov` spans.
   FilmShift shift{};
   double pixel_aspect = 1;  // A pixel's width over its height.
+
+  // The camera of a picture that shows only this part of the motion: as it is at `from`, and moving
+  // until `to`.
+  CameraSettings during(double from, double to) const;
 };
 
 struct PixelFilter {
