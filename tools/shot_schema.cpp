@@ -78,8 +78,11 @@ void describe_shorthands(const Record& record, ObjectSchema& field) {
   if constexpr (Is<Record, DistantLight>) field("position", Vec3d{}, {});
   if constexpr (Is<Record, RectangleShape>) field("up", Vec3d{}, {});
   if constexpr (Is<Record, MeshShape>) {
-    field("center", Vec3d{}, {-kFarthestMeshCenter, kFarthestMeshCenter});
-    field("normal", Vec3d{}, {});
+    for (const char* key : {"center", "position"})
+      field(key, Vec3d{}, {-kFarthestMeshCenter, kFarthestMeshCenter});
+    for (const char* key : {"normal", "direction", "up"}) field(key, Vec3d{}, {});
+    for (const char* key : {"inner_angle", "outer_angle"}) field(key, 0.0, {0, 180});
+    field("intensity", Rgb{}, shot_fields::kBrightness);
     field("radius", 1.0, kMeshRadius);
   }
   if constexpr (Is<Record, EnvironmentLight>) field("rotation", 0.0, {-360, 360});

@@ -122,7 +122,11 @@ void finish_laying(LaidShot& laid) {
   laid.shot.fog.obeys_objects = laid.shot.fog.density > 0 && !laid.shot.objects.empty();
   keep_only_idle_groups(laid.shot);
   for (size_t i = 0; i < laid.origins.size(); ++i) laid.origins[i].id = laid.shot.lights[i].id;
-  for (Light& light : laid.shot.lights) light.id = std::string();
+  for (Light& light : laid.shot.lights) {
+    light.id = std::string();
+    if (mesh_of(light) != nullptr)
+      std::get<MeshShape>(std::get<AreaLight>(light.source).shape).keeps_intensity = false;
+  }
 }
 
 bool ShotText::has_every_key() const {

@@ -102,6 +102,7 @@ void describe(Is<MeshShape> auto& mesh, auto& field) {
   unless_usual(field, "opacity", mesh.opacity, 1, kShare);
   unless_usual(field, "slack", mesh.slack, 0, {0});
   unless_usual(field, "deformation", mesh.deformation, {});
+  unless_usual(field, "keeps_intensity", mesh.keeps_intensity, false);
 }
 
 void describe(Is<AreaLight> auto& light, auto& field) {

@@ -105,6 +105,8 @@ struct MeshShape {
   float slack = 0;    // How far it may stray from the object as they move.
   // How far each position has gone, before the light's own motion, at even steps of time.
   std::vector<std::vector<Vec3d>> deformation;
+  bool keeps_intensity =
+      false;  // When a shot gives it a radius, as the spot that it stands for does.
 };
 
 // A factor on an area light's radiance, by the direction in which a ray leaves it.

@@ -4,6 +4,7 @@
 #include <numbers>
 
 #include "shading/lights/aim.h"
+#include "shading/lights/light_controls.h"
 
 namespace ferry {
 namespace {
@@ -11,19 +12,21 @@ namespace {
 constexpr double kLeastSineOfAPose = 1e-6;
 
 struct Surface {
-  explicit Surface(const MeshShape& mesh) {
+  explicit Surface(const MeshShape& mesh, Vec3d toward_viewer = {}) {
     for (const auto& [a, b, c] : mesh.triangles) {
       if (std::max({a, b, c}) >= mesh.positions.size()) continue;  // The shot's check refuses it.
       const Vec3d normal =
           cross(mesh.positions[b] - mesh.positions[a], mesh.positions[c] - mesh.positions[a]) / 2.0;
       facing += normal;
       area += length(normal);
+      seen += max(dot(normal, toward_viewer), 0.0);
     }
   }
   bool is_closed() const { return length(facing) < area / 4; }  // A hemisphere has a half.
 
   Vec3d facing;
   double area = 0;
+  double seen = 0;  // The area that it shows to the viewer.
 };
 
 // Both have unit length. Two reflections make a turn.
@@ -35,6 +38,10 @@ Matrix3d shortest_turn(Vec3d from, Vec3d to) {
     return v - halfway * (2 * dot(v, halfway));
   };
   return {turned({1, 0, 0}), turned({0, 1, 0}), turned({0, 0, 1})};
+}
+
+Rgb radiance_over(Rgb light, double area) {
+  return scaled_light(light, Rgb::gray(to_float(min(1 / area, 1e30))));
 }
 
 void transform_mesh(const Matrix3d& by, Light& light) {
@@ -65,6 +72,15 @@ void give_mesh_a_radius(double radius, Light& light) {
   const double unit_area = (surface.is_closed() ? 4 : 1) * std::numbers::pi;
   const double scale = radius * std::sqrt(unit_area / surface.area);
   transform_mesh({{scale, 0, 0}, {0, scale, 0}, {0, 0, scale}}, light);
+  Rgb& radiance = std::get<AreaLight>(light.source).radiance;
+  if (mesh_of(light)->keeps_intensity) radiance = radiance_over(radiance, scale * scale);
+}
+
+void give_mesh_an_intensity(Rgb intensity, Light& light) {
+  auto& area = std::get<AreaLight>(light.source);
+  const Surface surface(*mesh_of(light), normalize_or(area.beam.axis, {0, -1, 0}));
+  const double seen = surface.is_closed() ? surface.seen : length(surface.facing);
+  if (std::isnormal(seen)) area.radiance = radiance_over(intensity, seen);
 }
 
 }  // namespace ferry

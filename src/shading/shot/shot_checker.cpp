@@ -7,6 +7,7 @@
 #include "shading/paths/path_automaton.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_json.h"
+#include "shading/shot/shot_reader.h"
 
 namespace ferry {
 namespace {
@@ -283,8 +284,10 @@ void check_shot(const Shot& shot, const std::string& source) {
   check_layers(shot, source);
 }
 
+void check_light(const Light& light, const Place& place) { Checker::check_record(light, place); }
+
 bool is_sound(const Light& light) try {
-  Checker::check_record(light, Place(""));
+  check_light(light, Place(""));
   return true;
 } catch (const BadInput&) {
   return false;

@@ -305,17 +305,46 @@ void read_turn(ObjectReader& object, const Place& place, Vec3d zenith,
     environment.to_world = Transform::rotate(degrees, zenith).linear * environment.to_world;
 }
 
-// The keys of a disk. See mesh_pose.h.
+// Reads a spot's angles and `up` into the beam of a mesh, and returns any intensity.
+std::optional<Rgb> read_beam_of_mesh(ObjectReader& object, const Place& place, AreaBeam& beam) {
+  std::optional<Rgb> intensity;
+  std::optional<double> inner;
+  std::optional<double> outer;
+  object("intensity", intensity, {});
+  object("inner_angle", inner, {});
+  object("outer_angle", outer, {});
+  beam.ies_up = read_point(object, place, "up").value_or(beam.ies_up);
+  if (!intensity && !inner && !outer) return std::nullopt;
+
+  SpotLight spot{.intensity = intensity.value_or(Rgb{}),
+                 .outer_angle = outer.value_or(beam.cone_angle)};
+  spot.inner_angle = inner.value_or(
+      clamp(beam.cone_angle * (1.0 - beam.cone_softness), 0.0, std::abs(spot.outer_angle)));
+  check_light({.source = spot}, place);
+  if (inner || outer) {
+    beam.cone_angle = to_float(spot.outer_angle);
+    beam.cone_softness =
+        spot.outer_angle > 0 ? to_float(1 - spot.inner_angle / spot.outer_angle) : 0;
+  }
+  return intensity;
+}
+
+// The keys of a disk, and a spot's names for them. See mesh_pose.h.
 void read_pose_of_mesh(ObjectReader& object, const Place& place, Light& light) {
-  if (const std::optional<Vec3d> center =
-          read_point(object, place, "center", kFarthestMeshCenter)) {
+  for (const char* key : {"center", "position"}) {
+    const std::optional<Vec3d> center = read_point(object, place, key, kFarthestMeshCenter);
+    if (!center) continue;
     const Vec3d shift = *center - place_of(light);
     for (Vec3d& position : std::get<MeshShape>(std::get<AreaLight>(light.source).shape).positions)
       position += shift;
   }
-  std::optional<Vec3d> normal = read_point(object, place, "normal");
-  if (normal && !std::isnormal(length_squared(*normal)))
-    (place / "normal").fail("must not be zero");
+  std::optional<Vec3d> normal;
+  for (const char* key : {"normal", "direction"}) {
+    const std::optional<Vec3d> given = read_point(object, place, key);
+    if (!given) continue;
+    if (!std::isnormal(length_squared(*given))) (place / key).fail("must not be zero");
+    normal = given;
+  }
   if (const std::optional<Vec3d> look_at = read_point(object, place, "look_at"))
     normal = direction_to(*look_at, place_of(light), place);
   if (normal) face_mesh_toward(*normal, light);
@@ -330,8 +359,13 @@ void read_pose_of_mesh(ObjectReader& object, const Place& place, Light& light) {
 void read_keys(ObjectReader& object, const Place& place, UpAxis axis, Light& light) {
   const IdleBearings bearings(light);
   shot_fields::describe(light, object);
+  const bool is_mesh = mesh_of(light) != nullptr;
+  const std::optional<Rgb> intensity =
+      is_mesh ? read_beam_of_mesh(object, place, std::get<AreaLight>(light.source).beam)
+              : std::nullopt;
   bearings.settle(axis, object.json(), light);
-  if (mesh_of(light) != nullptr) read_pose_of_mesh(object, place, light);
+  if (is_mesh) read_pose_of_mesh(object, place, light);
+  if (intensity) give_mesh_an_intensity(*intensity, light);
   std::visit([&](auto& source) { read_turn(object, place, zenith_of(axis), source); },
              light.source);
 }

@@ -12,6 +12,9 @@ namespace ferry {
 inline constexpr double kFarthestMeshCenter = shot_fields::Rule::kLargest / 2;
 inline constexpr shot_fields::Rule kMeshRadius{1e-12, 1e10};
 
+// Throws BadInput unless `check_shot` would pass the light.
+void check_light(const Light& light, const shot_fields::Place& place);
+
 std::optional<std::string> read_base(const nlohmann::json& document,
                                      const shot_fields::Place& place);
 // Returns its `shutter`, which a Shot does not keep.

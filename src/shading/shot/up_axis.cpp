@@ -95,7 +95,9 @@ void IdleBearings::settle(UpAxis axis, const nlohmann::json& stated, Light& ligh
     if (top && spot->has_a_top() && !stated.contains("up")) spot->up = zenith_of(axis);
   } else if (auto* area = std::get_if<AreaLight>(&light.source)) {
     AreaBeam& beam = area->beam;
-    if (top && beam.has_a_top() && !stated.contains("ies_up")) beam.ies_up = zenith_of(axis);
+    const bool states_top =
+        stated.contains("ies_up") || (mesh_of(light) != nullptr && stated.contains("up"));
+    if (top && beam.has_a_top() && !states_top) beam.ies_up = zenith_of(axis);
     if (beam_axis && !beam.is_even() && beam.axis == Vec3d{}) beam.axis = {0, 0, -1};
   } else if (auto* sky = std::get_if<EnvironmentLight>(&light.source)) {
     if (sky_matrix && !stated.contains("matrix")) sky->to_world = upright_sky(axis, *sky);

@@ -173,8 +173,24 @@ class Names(FrontTest):
         self.assertGreater(plain.max(), 0)
         numpy.testing.assert_allclose([toward.mean(), away.mean()], [plain.mean(), 0], rtol=0.1)
         self.picture(stage, lights=change, **SMALL)
-        with self.known_bug("stretched-spot-changes-its-type", saying="unknown key"):
-            self.picture(stage, "--time", 2, lights=change, **SMALL)
+        self.picture(stage, "--time", 2, lights=change, **SMALL)
+
+    def test_a_spots_keys_give_the_same_light_at_round_and_stretched_frames(self):
+        shape = "float inputs:shaping:cone:angle = 20\nfloat inputs:shaping:cone:softness = 0.5\nfloat inputs:radius = 0.02\nbool inputs:normalize = 1"
+        spot = prim("SphereLight", "spot", shape, placed(translate=(0, 0, 3), scale={1: (1, 1, 1), 2: (1.5, 1, 1)}))
+        stage = self.front(card("wall", half=2), spot)
+        aims = {"position": [1, 0.5, 2]}, {"direction": [0.3, 0, -1]}, {"position": {"keys": {"1": [1, 0, 2], "2": [1, 0, 2], "3": [0, 0, 2]}}}
+        beams = {"outer_angle": 30}, {"inner_angle": 2}, {"inner_angle": 25, "outer_angle": 28}, {"barn_doors": [5, 90, 90, 90], "up": [1, 0, 0]}
+        for change in ({"intensity": 2} | more for more in ({"radius": 0.05}, *aims, *beams)):
+            with self.subTest(change=change):
+                ball, stretched = (self.picture(stage, "--time", frame, lights={"/spot": change}, resolution=[16, 16], spp=256).rgb for frame in (1, 2))
+                self.assertLess(abs(stretched - ball).sum(), 0.12 * ball.sum())
+                self.assertAlmostEqual(stretched.sum() / ball.sum(), 1, delta=0.04)
+        plain, wide = (self.picture(stage, "--time", 2, lights={"/spot": change}).rgb.sum() for change in ({}, {"radius": 0.06}))
+        self.assertAlmostEqual(wide / plain, 1, delta=0.04)
+        self.write("bad.json", '{"lights": {"/spot": {"inner_angle": 50}}}')
+        for frame in (1, 2):
+            self.assert_fails(("render", stage, "--time", frame, "--shot", "bad.json", "-o", "bad.exr"), "inner_angle: must be at most outer_angle")
 
 
 class Namesakes(FrontTest):

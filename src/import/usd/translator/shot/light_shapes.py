@@ -98,6 +98,9 @@ def _mesh(light, axes, position, points, triangles):
     shape = {"type": "mesh", "positions": points, "triangles": triangles}
     if light.kind == "DiskLight":  # A beam that a shot gives it points as a round one's would.
         return _area_light(light, area, axes, None, **shape, axis=_facing(axes))
+    if light.kind == "SphereLight" and light.beam and not light.keys["visible_to_camera"]:
+        # It is a spot at the frames that leave it round, and takes a shot's keys as that does.
+        return _area_light(light, area, axes, -axes[2], **shape, keeps_intensity=True, ies_up=axes[1])
     return _area_light(light, area, axes, -axes[2], **shape)
 
 
