@@ -9,7 +9,7 @@
 **Cause.** A stretched disk or sphere is a `mesh` light, and each frame chooses for itself.
 
 **Fix.** A mesh light takes a disk's keys: `center`, `normal`, `look_at` and `radius` (`src/shading/shot/mesh_pose.h`). They move, turn and scale it whole, so it keeps its stretch.
-A stretched disk also states its `axis`, since a cone that a shot gave it pointed straight down. [A spot's own keys](stretched-spot-changes-its-type.md) are still refused.
+A stretched disk also states its `axis`, since a cone that a shot gave it pointed straight down. [A spot's own keys](stretched-spot-changes-its-type.md) came later.
 
 **Test.** `system.usd_off_frames.Names`, in the tests that stretch a light.
 

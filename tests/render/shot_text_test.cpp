@@ -45,6 +45,52 @@ TEST(ShotText, AnUneditedPrintIsNoShotAtAnyFrame) {
   }
 }
 
+TEST(ShotText, OneTextCanBeLaidOverAnother) {
+  const Shot scenes{.lights = {lamp(0, 1, "#0"), lamp(1, 1, "#1")},
+                    .objects = {{.name = "card", .visible_to_camera = false}},
+                    .up_axis = UpAxis::kZ};
+  const ShotText lighting(R"({"lights": {"#0": {"group": "key"}, "#1": {"group": "rim"}},
+      "groups": [{"name": "key", "gain": 2}, {"name": "rim", "gain": 3}],
+      "emitters": [{"name": "sign", "gain": 4}]})",
+                          "lighting.json");
+  const ShotText layer(R"({"lights": {"#1": null, "sun": {"type": "distant", "irradiance": 1}},
+      "groups": [{"name": "key", "tint": 0.5}], "emitters": [{"name": "sign", "tint": 0.5}],
+      "objects": [{"name": "box", "holdout": true}]})",
+                       "layer.json");
+  LaidShot both = layer.lay_over_shot(lighting.lay_over_shot(scenes, {}).shot, {});
+  finish_laying(both);
+
+  Shot expected{
+      .lights = {lamp(0, 1), {"sun", DistantLight{{0, 0, -1}, Rgb::gray(1)}}},
+      .groups = {{"key", 2, Rgb::gray(0.5f)}},
+      .objects = {scenes.objects[0], {.name = "box", .holdout = true}},
+      .emitters = {{.name = "sign", .gain = 4}, {.name = "sign", .tint = Rgb::gray(0.5f)}}};
+  expected.lights[0].group = "key";
+  EXPECT_EQ(shot_to_json(both.shot), shot_to_json(expected));
+}
+
+TEST(ShotText, ASceneThatStatesNoAxisIsJudgedByItsCameraAndItsSky) {
+  const auto fog_rises_along_z = [](Vec3d position, Vec3d up, std::vector<Light> lights = {}) {
+    const Shot scenes{.camera = {.position = position, .look_at = {}, .up = up},
+                      .lights = std::move(lights)};
+    return laid("{}", scenes).fog.up == Vec3d{0, 0, 1};
+  };
+  EXPECT_TRUE(fog_rises_along_z({4, -9, 3}, {0, 0, 1}));
+  EXPECT_TRUE(fog_rises_along_z({1, -1, 9}, {0, 0, 1}));
+  EXPECT_TRUE(fog_rises_along_z({0, -9, 0}, {0, 0, 1}));
+  EXPECT_TRUE(fog_rises_along_z({0, -9, 3}, {0, 0, 1}));
+  EXPECT_TRUE(fog_rises_along_z({4, -9, 3}, {0.1, 0, 1}));
+  EXPECT_FALSE(fog_rises_along_z({4, 3, 9}, {0, 1, 0}));
+  EXPECT_FALSE(fog_rises_along_z({0, -3, 9}, {0, 1, 0}));
+  EXPECT_FALSE(fog_rises_along_z({0, 9, -5}, {0, 1, 0}));
+  EXPECT_FALSE(fog_rises_along_z({0, 0, 9}, {0.3, 1, 0}));
+  EXPECT_FALSE(fog_rises_along_z({0, 9, 0}, {0, 0, 1}));
+  EXPECT_FALSE(fog_rises_along_z({0, 9, 0}, {0, 0, -1}));
+  const EnvironmentLight sky{.image = "blob:" + BlobId::of(bytes_of("sky")).hex(),
+                             .to_world = {{-1, 0, 0}, {0, 0, 1}, {0, 1, 0}}};
+  EXPECT_TRUE(fog_rises_along_z({0, -3, 9}, {0, 1, 0}, {{.source = sky}}));
+}
+
 TEST(ShotText, TwinsThatWerePrintedWithNoIdsFollowTheSceneThoughOneIsDeleted) {
   Json print = Json::parse(
       printed_shot({.lights = {lamp(0, 1), lamp(1, 1), lamp(2, 1)}, .source_shutter = 0}, ""));

@@ -243,7 +243,7 @@ class RandomScene:
             filter={"shape": self.one_of("box", "triangle"), "radius": self.one_of(0, 2)},
             fog=fog | self.some_of(0.5, falloff=self.size),
             groups=[{"name": "default", "gain": self.one_of(0, 2), "tint": self.color()}],
-            objects=[{"name": self.one_of(*self.names, "lights")} | self.some_of(0.5, **settings) for _ in range(2)],
+            objects=[{"name": self.one_of(*self.names, "lights", "fog")} | self.some_of(0.5, **settings) for _ in range(2)],
         )
         if self.chance(0.35):
             unseen = [{"name": self.one_of(*self.names, self.some_things())} | self.some_of(0.4, **switches) for _ in range(3)]

@@ -50,6 +50,20 @@ class Output(RenderTest):
         self.assertEqual(header, [scene_id, "77", "4"])
         self.assertEqual(json.loads(image.attributes["ferry:camera"])["position"], [0, 3, 0])
 
+    def test_the_header_has_the_camera_of_the_picture(self):
+        motion = {"position": [4, 0, 0], "via": [{"time": 0.5, "position": [1, 0, 0]}]}
+        camera = SHOT["camera"] | {"near_clip": 0.5, "far_clip": 9.75, "motion": motion}
+
+        def header(*shutter_range):
+            image = self.render("baked", **SHOT | {"camera": camera, "shutter_range": shutter_range})
+            return json.loads(image.attributes["ferry:camera"])
+
+        whole, part, instant = header(0, 1), header(0.25, 0.75), header(0.5, 0.5)
+        self.assertEqual((whole["near_clip"], whole["far_clip"], whole["motion"]["position"]), (0.5, 9.75, [4, 0, 0]))
+        self.assertEqual((part["position"], part["motion"]["position"]), ([0.5, 3, 0], [2, 0, 0]))
+        self.assertEqual([(key["time"], key["position"]) for key in part["motion"]["via"]], [(0.5, [0.5, 0, 0])])
+        self.assertEqual((instant["position"], instant.get("motion")), ([1, 3, 0], None))
+
     def test_stats(self):
         self.render("baked", "--bounces", 0, "--stats", "stats.json", "--no-merged-tree", **SHOT)
         stats = json.loads((self.folder / "stats.json").read_text())

@@ -1,0 +1,31 @@
+# The fog is an object that can be held out
+
+**Decision:** the light that the fog scatters into a camera ray belongs to the object `fog`, whatever lies behind. A job's shot says so with `obeys_objects`.
+**Date:** 2027-01-10. **Status:** in use.
+
+## The problem
+
+The fog in front of a surface went with that surface, and the fog in front of the sky went with nothing. So [every layer had it](bugs/every-layer-has-the-fog.md), and two layers added up to 1.79 times the beauty.
+
+## The options
+
+Both make layers add up. Only the second was built.
+
+| The object `fog` is | |
+|---|---|
+| The fog in front of the sky | No kernel change for holdouts, but the fog's layer has a hole for every object, and cannot be graded. |
+| All the fog along the camera's rays | It is what a volume's layer has. The fog now glows in front of holdouts, which changes those pictures. |
+
+A camera ray has three parts: the fog's shadow ray, the surface's own light, and one next ray, which leaves either the fog or the surface. Each goes to one object, and the choice between the two next rays uses the
+same random number in every layer. So the layers add up sample by sample, also under a `clamp`, since a sample's indirect light all comes through its one next ray. The fog has no alpha, so alpha added up already.
+
+`objects` and `fog` are both in the key of a worker's kept hits, so `terms_of_trails` needs nothing new.
+
+## Recorded jobs
+
+A job that 0.2.0 recorded with fog and a holdout must give the bits that it did, when it is restarted, refined or verified. Its text cannot be told from a new one, so laying a shot adds `"obeys_objects": true` to a fog
+whose shot has any `objects`. The coordinator adds the key to a whole shot that lacks it. Without the key, the kernel drops the fog in front of holdouts and ignores `objects`, which costs one flag.
+
+## What the fog does not take
+
+`casts_shadows` and the `visible_in_` keys fork a path, which the fog's closed form cannot do. They are refused by name for `fog`, and `*` passes the fog by for them, as it does the shot's lights. A light's links do that work.
