@@ -23,7 +23,7 @@ same random number in every layer. So the layers add up sample by sample, also u
 
 ## Recorded jobs
 
-A job that 0.2.0 recorded with fog and a holdout must give the bits that it did, when it is restarted, refined or verified. Its text cannot be told from a new one, so laying a shot adds `"obeys_objects": true` to a fog
+A job that 0.2.0 recorded with fog and a holdout must give the bits that it did, when an upgraded farm starts it again. Its text cannot be told from a new one, so laying a shot adds `"obeys_objects": true` to a fog
 whose shot has any `objects`. The coordinator adds the key to a whole shot that lacks it. Without the key, the kernel drops the fog in front of holdouts and ignores `objects`, which costs one flag.
 
 ## What the fog does not take

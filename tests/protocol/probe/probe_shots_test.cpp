@@ -36,7 +36,7 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
   // layers.
   std::set<std::string> seen = {"lights.name",    "lacks_motion",   "lights.id",
                                 "source_choices", "source_shutter", "source_shutter_open",
-                                "idle_lights"};
+                                "idle_lights",    "up_axis",        "lights.mesh.keeps_intensity"};
   for (const Shot& usual : shots) {
     check_shot(usual, "the probe");
     for (const Light& light : usual.lights) kinds.insert(kind_of(light));
