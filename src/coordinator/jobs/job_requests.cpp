@@ -2,7 +2,6 @@
 
 #include "base/sampling/sampler.h"
 #include "render/film/film_range.h"
-#include "render/film/mattes.h"
 #include "render/frame.h"
 #include "shading/shot/shot_json.h"
 
@@ -10,40 +9,15 @@ namespace ferry {
 namespace {
 
 constexpr uint64_t kUsualSumBytes = 8;
-constexpr uint64_t kCoverBytes = sizeof(Pixel) + sizeof(NameId) + 2;
 // With this limit, the most jobs and scenes that a farm keeps fit in etcd's quota of 2 GB.
 constexpr size_t kMaxRecordBytes = 32 * kKilobyte;
 
 // A sum takes twice its usual size at most, and a job is given room for two states of each tile.
-// Mattes have no usual size, so they count in full.
+// The film's parts have no usual size, so they count in full.
 uint64_t film_bytes(const Shot& shot) {
-  const uint64_t covers = shot.aovs.cryptomatte ? Mattes::most_covers(shot.samples) : 0;
+  const FilmLayout film(shot);
   return shot.window().area() *
-         (FilmLayout(shot).channel_count() * kUsualSumBytes + covers * kCoverBytes);
-}
-
-bool has_key(std::string_view json, std::string_view key) {
-  const std::string quoted = fmt::format("\"{}\"", key);
-  for (size_t at = json.find(quoted); at != json.npos; at = json.find(quoted, at + 1)) {
-    const size_t next = json.find_first_not_of(" \t\r\n", at + quoted.size());
-    if (next != json.npos && json[next] == ':') return true;
-  }
-  return false;
-}
-
-// Than those of d44ac740. A mesh may now be posed by keys that other things have always had, but
-// not in a text that Ferry wrote.
-bool has_later_keys(std::string_view json, const Shot& shot) {
-  constexpr std::array kKeys = {"source_choices", "lacks_motion", "idle_lights",   "id",
-                                "dark",           "object",       "opacity",       "slack",
-                                "deformation",    "keeps_power",  "keeps_radiance"};
-  return std::ranges::any_of(kKeys, std::bind_front(has_key, json)) ||
-         (std::ranges::any_of(shot.lights, mesh_of) && json != shot_to_json(shot));
-}
-
-void mark_later_keys(pb::JobRecord& record) {
-  record.set_has_later_keys(true);
-  record.set_format(kFormatWithLaterKeys);
+         (film.channel_count() * kUsualSumBytes + film.parts().bytes_in_a_state(shot.samples));
 }
 
 void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& record) {
@@ -54,13 +28,13 @@ void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& recor
   *record.mutable_images() = old.images();
   record.set_scene_images(old.scene_images());
   record.set_shot_name(old.shot_name());
+  record.set_shot_source(old.shot_source());
   record.set_bare_shot(shot_to_json(bare));
   record.set_lacks_motion(bare.lacks_motion);
   // An earlier release's record does not count the film.
   record.set_frame_bytes(max(old.frame_bytes(), MemoryBudget::film_bytes(bare, FilmLayout(bare))));
   record.set_film_bytes(film_bytes(bare));
   record.set_tiles(old.tiles());
-  if (old.has_later_keys()) mark_later_keys(record);
 }
 
 }  // namespace
@@ -115,6 +89,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
   }
   pb::JobRecord record = outline_of(request);
   record.set_shot_name(request.shot_name());
+  record.set_shot_source(request.shot_source());
   record.set_film_bytes(film_bytes(shot));
   record.set_tiles(film_tiles(shot.window()).count());
   record.set_scene(scene.index().id());
@@ -139,7 +114,6 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
       MemoryBudget::frame_bytes(shot, request.shot().size(), scene.table_lights(), image_bytes));
   record.set_bare_shot(shot_to_json(bare_shot(shot)));
   record.set_lacks_motion(shot.lacks_motion);
-  if (has_later_keys(request.shot(), shot)) mark_later_keys(record);
   if (record.ByteSizeLong() > kMaxRecordBytes) {
     throw BadInput(
         "the shot names {} images, and with its settings that is more than a farm records",
