@@ -1,6 +1,6 @@
 # The fog is an object that can be held out
 
-**Decision:** the light that the fog scatters into a camera ray belongs to the object `fog`, whatever lies behind. A job's shot says so with `obeys_objects`.
+**Decision:** the light that the fog scatters into a camera ray belongs to the object `fog`, whatever lies behind. A job's shot says so with `fog_is_an_object`.
 **Date:** 2027-01-10. **Status:** in use.
 
 ## The problem
@@ -23,8 +23,11 @@ same random number in every layer. So the layers add up sample by sample, also u
 
 ## Recorded jobs
 
-A job that 0.2.0 recorded with fog and a holdout must give the bits that it did, when an upgraded farm starts it again. Its text cannot be told from a new one, so laying a shot adds `"obeys_objects": true` to a fog
-whose shot has any `objects`. The coordinator adds the key to a whole shot that lacks it. Without the key, the kernel drops the fog in front of holdouts and ignores `objects`, which costs one flag.
+A job that 0.2.0 recorded with fog and a holdout must give the bits that it did, when an upgraded farm starts it again. Its text cannot be told from a new one, so laying a shot adds `"fog_is_an_object": true` if it has
+fog and any `objects`. Without the key, the kernel drops the fog in front of holdouts and ignores `objects`, which costs one flag.
+
+The first version set the key for every shot file too. The released shot `shelf.stage.json`, which holds out one pane in fog, then no longer looked as it did. So `ferry shot` now prints the key, and a text that Ferry wrote
+without it keeps its picture, unless an item of its `objects` matches the fog. Such an old print of a background and a new layer of what it holds out do not add up until the print is given the key.
 
 ## What the fog does not take
 

@@ -53,7 +53,7 @@ class Media {
 
  private:
   static ViewOfAir view_of_fog(const Shot& shot, const ObjectRules& objects) {
-    if (!shot.fog.obeys_objects) return {};
+    if (!shot.fog_is_an_object) return {};
     const NameKey fog = name_key(kNameOfFog);
     return {.is_hidden = objects.is_hidden(fog),
             .is_seen_by_camera = objects.sees(Sight::kCamera, fog),

@@ -4,6 +4,7 @@
 
 #include "base/utf8.h"
 #include "scene/image_blob.h"
+#include "scene/name_pattern.h"
 #include "shading/lights/light_groups.h"
 #include "shading/shot/drift_choice.h"
 #include "shading/shot/item_matching.h"
@@ -39,6 +40,11 @@ bool has_other_than_zero(const Json& json) {
 
 // A print has the key even for a camera that stands still.
 bool states_motion(const Json& record) { return has_other_than_zero(member(record, "motion")); }
+
+bool changes_the_fog(const ObjectSetting& setting) {
+  return (setting.visible || setting.visible_to_camera || setting.holdout) &&
+         NamePattern(setting.name).matches(kNameOfFog);
+}
 
 bool was_baked_with_drifts(const Shot& scenes) {
   return std::ranges::count(scenes.source_choices, kDriftChoice) > 0;
@@ -80,13 +86,12 @@ LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
   const bool lists_lights = member(outline(), "lights").is_array();
   if (laying.wants_origins && !lists_lights) identify_lights(below.lights);
   if (const std::optional<UpAxis> axis = own_up_axis()) set_up_axis(below, *axis);
+  below.fog_is_an_object = outline().contains("fog_is_an_object") || !was_written_by_ferry();
 
   LaidShot laid{.frame = laying.frame.value_or(kBeforeAnyKey), .up_axis = up_axis_of(below)};
   const std::string source =
       laying.frame ? fmt::format("{}, at frame {}", source_, laid.frame) : source_;
-  const bool has_checksums = outline().contains(kPrintedKey);
-  ShotExtras extras{.has_vectors = laying.has_vectors,
-                    .has_whole_lists = has_checksums || has_every_key()};
+  ShotExtras extras{.has_vectors = laying.has_vectors, .has_whole_lists = was_written_by_ferry()};
   const auto parse = [&](std::string_view text) {
     return parse_shot(
         text, source, below, laid.frame, [&](const std::string&) { return below; }, extras);
@@ -98,7 +103,7 @@ LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
     extras.light_changes = std::move(followed.light_changes);
     laid.shot = parse(followed.text);
     laid.origins = std::move(followed.origins);
-  } else if (has_checksums) {
+  } else if (outline().contains(kPrintedKey)) {
     extras.lists = rules_following_the_scene(outline(), source, below);
     const Json rules = Json::parse(extras.lists);
     if (std::ranges::any_of(
@@ -119,7 +124,10 @@ LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
 void finish_laying(LaidShot& laid) {
   laid.shot.source_choices.clear();
   laid.shot.up_axis.reset();
-  laid.shot.fog.obeys_objects = laid.shot.fog.density > 0 && !laid.shot.objects.empty();
+  Shot& shot = laid.shot;
+  shot.fog_is_an_object =
+      shot.fog.density > 0 && !shot.objects.empty() &&
+      (shot.fog_is_an_object || std::ranges::any_of(shot.objects, changes_the_fog));
   keep_only_idle_groups(laid.shot);
   for (size_t i = 0; i < laid.origins.size(); ++i) laid.origins[i].id = laid.shot.lights[i].id;
   for (Light& light : laid.shot.lights) {
@@ -134,12 +142,16 @@ bool ShotText::has_every_key() const {
   return std::ranges::all_of(kKeysOfAWholeShot, has) && member(outline(), "lights").is_array();
 }
 
+bool ShotText::was_written_by_ferry() const {
+  return outline().contains(kPrintedKey) || has_every_key();
+}
+
 // Where Ferry writes no axis, it leaves out of its lights the values that are usual for +y.
 std::optional<UpAxis> ShotText::own_up_axis() const {
   const Json& axis = member(outline(), "up_axis");
   if (axis.is_object()) (Place(source_) / "up_axis").fail("must be y or z, and cannot have keys");
   if (axis == "z") return UpAxis::kZ;
-  if (axis == "y" || outline().contains(kPrintedKey) || has_every_key()) return UpAxis::kY;
+  if (axis == "y" || was_written_by_ferry()) return UpAxis::kY;
   return std::nullopt;
 }
 

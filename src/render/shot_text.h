@@ -73,6 +73,8 @@ class ShotText {
 
  private:
   bool has_every_key() const;
+  // Whether it began as a print or as a job's shot, of any version.
+  bool was_written_by_ferry() const;
   std::optional<UpAxis> own_up_axis() const;
   void check_choices(const Shot& scenes) const;
   // Why the scene cannot move as the shot needs, or nothing.

@@ -11,7 +11,7 @@ bool is_plainly_complete(std::string_view text) {
   const auto has = [&](std::string_view part) { return text.find(part) != text.npos; };
   const auto has_key = [&](std::string_view key) { return has(fmt::format("\n  \"{}\": ", key)); };
   const bool has_settled_fog =
-      !has("\"fog\": ") || has("\"obeys_objects\": true") || has("\n  \"objects\": []");
+      !has("\"fog\": ") || has("\"fog_is_an_object\": true") || has("\n  \"objects\": []");
   return has_settled_fog && text.starts_with("{\n  \"resolution\": ") &&
          std::ranges::all_of(kKeysOfAWholeShot, has_key) && has("\n  \"lights\": [") &&
          !has("\"base\"") && !has("\"printed\"") && !has("\"up_axis\"") && !has("\"shutter\"") &&
@@ -48,7 +48,7 @@ void ApiHandler::complete_shot(pb::SubmitRequest request, const Reply& reply) {
         // It keeps its text, by which a repeat of the request is known, unless that would then
         // mean what it did to an earlier version.
         const Shot shot = text->lay_over({{{"", "{}"}}}, {}).shot;
-        if (shot.fog.obeys_objects) order->set_shot(shot_to_json(shot));
+        if (shot.fog_is_an_object) order->set_shot(shot_to_json(shot));
         return nullptr;
       },
       lifetime_.guard(reply.catching([this, order, reply, lay](const Result<Text>& text) {

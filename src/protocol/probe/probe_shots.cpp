@@ -228,7 +228,8 @@ Shot unshaded(Shot shot) {
 
 // Every kind of ray is scattered, and there is something that each does not see.
 Shot partly_seen(Shot shot) {
-  shot.fog = {.density = 0.1, .obeys_objects = true};
+  shot.fog = {.density = 0.1};
+  shot.fog_is_an_object = true;
   shot.materials = {{"*",
                      {{"transmission_weight", 0.3f},
                       {"diffuse_transmission", Rgb::gray(0.5f)},
@@ -289,7 +290,8 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
   plan.camera.near_clip = 8;
   plan.camera.far_clip = 9.3;
   plan.camera.motion = {{.orthographic_height = 1}, {{{.orthographic_height = -1}, 0.5}}};
-  plan.fog = {.density = 0.02, .up = {0.2, 1, 0.1}, .obeys_objects = true};
+  plan.fog = {.density = 0.02, .up = {0.2, 1, 0.1}};
+  plan.fog_is_an_object = true;
   plan.objects.push_back({.name = "floor", .holdout = true});
   plan.filter = {PixelFilter::Shape::kBox, 0.05};
   return {lens,

@@ -19,10 +19,6 @@ struct FogSettings {
   std::optional<double> height;
   double falloff = 0;  // Above that height, its density falls by a factor of e in this distance.
   Vec3d up{0, 1, 0};
-  // Whether it is an object to the shot's `objects`. Laying a shot sets this, and only a job that
-  // 0.2.0 or earlier recorded lacks it. Such a job has no fog in front of a holdout, and all the
-  // rest of its fog whatever `objects` says. See journal/fog-as-an-object.md.
-  bool obeys_objects = false;
 };
 
 }  // namespace ferry

@@ -235,6 +235,7 @@ std::string printed_shot(Shot shot, const std::string& name) {
   const bool is_animated = shot.source_shutter.has_value();
   shot.source_shutter.reset();
   shot.source_shutter_open = 0;
+  shot.fog_is_an_object = true;
   if (shot.up_axis == UpAxis::kY) shot.up_axis.reset();
   std::erase(shot.source_choices, kDriftChoice);
   if (is_animated) shot.idle_lights.clear();

@@ -91,6 +91,10 @@ struct Shot {
   bool lacks_motion = false;  // It asked for motion that its scene lacks, and that was allowed.
   std::vector<IdleLight> idle_lights;
   std::optional<UpAxis> up_axis;  // It chooses the defaults of a text that is laid over this shot.
+  // Laying a shot turns this on. It is off for the jobs and the prints of 0.2.0 and earlier, which
+  // have no fog in front of a holdout, and all their other fog whatever `objects` says. See
+  // journal/fog-as-an-object.md.
+  bool fog_is_an_object = false;
 
   // Of a scene's own shot: whether the scene's motion serves only the vectors of a sharp frame.
   bool only_drifts() const { return source_shutter > 0 && shutter_range[1] == 0; }

@@ -28,7 +28,6 @@ void describe(Is<FogSettings> auto& fog, auto& field) {
   field("height", fog.height, {});
   field("falloff", fog.falloff, {0});
   field("up", fog.up, {});
-  unless_usual(field, "obeys_objects", fog.obeys_objects, false);
 }
 
 void describe(Is<Shot> auto& shot, auto& field) {
@@ -59,6 +58,7 @@ void describe(Is<Shot> auto& shot, auto& field) {
   unless_usual(field, "source_choices", shot.source_choices, {});
   unless_usual(field, "lacks_motion", shot.lacks_motion, false);
   unless_usual(field, "shutter_range", shot.shutter_range, {0, 1}, kShare);
+  unless_usual(field, "fog_is_an_object", shot.fog_is_an_object, false);
   field("up_axis", shot.up_axis, {});
   field("camera", shot.camera, {});
   if (!std::is_const_v<std::remove_reference_t<decltype(shot)>> || shot.fog.density != 0)

@@ -37,6 +37,7 @@ class Editor:
             "source_shutter_open": one_of(0, -0.25),
             "source_choices": one_of([], ["camera=/other"]),
             "idle_lights": one_of([], [{"group": "idle"}]),
+            "fog_is_an_object": one_of(False, True),
             "lacks_motion": one_of(False, True),
             "shutter_range": one_of((0, 1), (0.2, 0.6)),
         }

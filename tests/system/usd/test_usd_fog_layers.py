@@ -47,6 +47,14 @@ class FogLayers(FogLayersTest):
         self.assertGreater(around(fog["R"]), 0.01)
         self.assertEqual(fog["A"].max(), 0)
 
+    def test_a_print_has_fog_in_front_of_a_holdout_unless_an_earlier_release_made_it(self):
+        scene = self.baked()
+        printed = self.shot(scene) | {"fog": FOG, "resolution": [64, 64], "objects": [{"name": "/wall", "holdout": True}]}
+        whole = {key: value for key, value in printed.items() if key != "printed"}
+        old = {key: value for key, value in whole.items() if key != "fog_is_an_object"}
+        for shot, glows in (printed, True), (whole, True), (old, False), (old | {"objects": only("fog")}, True):
+            self.assertEqual(around(self.picture(scene, **shot | {"spp": 4})["R"]) > 0, glows)
+
     def test_it_can_be_hidden_from_the_camera_or_from_all(self):
         scene = self.baked()
         clear = self.picture(scene, **SHOT | {"fog": {}, "objects": [{"name": "fog", "holdout": True}]}).rgb
