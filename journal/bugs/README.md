@@ -8,12 +8,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [A leader on a former copy of the store acknowledges a backup that is only there](backup-goes-to-a-former-copy.md)
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [A worker that is sent SIGTERM trusts a store that has failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
@@ -32,6 +30,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One frame's lack of room stopped every repair](concession-stops-all-repairs.md)
 - [A frame's lack of room undid drains that were no help to it](concession-undoes-every-drain.md)
 - [What a copy of a local farm removes is lost to the original](copied-farm-empties-the-store.md)
+- [Which forgotten change came back depended on the order in which workers answered](copies-have-no-true-order.md)
 - [New work was acknowledged with both copies in one failure domain](copies-in-one-domain.md)
 - [The guard against a copied farm missed some copies, and refused a farm that was none](copy-guard-misses-the-store.md)
 - [The copies of a worker that kept crashing were never made again](crash-loop-stops-repair.md)
@@ -68,8 +67,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md)
 - [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md)
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
+- [A double click removed two snapshots](live-double-click-removes-two.md)
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md)
 - [Add, Delete, Duplicate and a camera move lost keys](live-edits-lose-keys.md)
+- [A final that waited for the farm lost the edits that came after it](live-final-holds-up-edits.md)
+- [A `ferry live` that was killed lost the page's changes](live-killed-loses-edits.md)
 - [Blockers, and doors, merged as one value](live-merges-blockers-whole.md)
 - [`ferry live` overwrote the last session's unsaved changes](live-overwrites-unsaved.md)
 - [In `ferry live`, an emitter that went back to its group did not bring back all of the group's setting](live-regroup-and-back-loses-keys.md)
@@ -93,6 +95,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Workers with notice left at once if the disks that stayed were full](notice-beside-a-full-disk.md)
 - [Workers with notice left at once if the last one was restarting](notice-during-a-restart.md)
 - [A worker with notice left early if it was cut off, hung or without a leader](notice-is-given-up-early.md)
+- [A worker that was sent SIGTERM trusted a store that had failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
 - [After a restore, a worker of the old farm undoes what the new one has acknowledged](old-worker-undoes-push-after-restore.md)
 - [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
 - [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
@@ -143,8 +146,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`--allow motion` for a shot's shutter left no `ferry:allowed`](allowed-shutter-leaves-no-trace.md)
 - [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md)
 - [The API took an override of a material that the scene lacked, and changed nothing](api-ignores-unknown-material.md)
+- [Applied schemas that change a picture are dropped](applied-schemas-are-dropped.md)
 - [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
+- [A leader on a former copy of the store acknowledged a backup that was only there](backup-goes-to-a-former-copy.md)
 - [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
 - [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md)
 - [`--frames` of a baked or pushed animation repeated one frame](baked-animation-stands-still.md)
@@ -195,6 +200,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The doctor passes a coordinator that cannot start](doctor-passes-nodes-that-cannot-start.md)
 - [The doctor tries the store only from the leader](doctor-passes-unreachable-store.md)
 - [`link/../x` was taken for another file](dots-after-a-link.md)
+- [Every level of detail is drawn at once](every-level-of-detail-is-drawn.md)
 - [A set that only glows got the default lights while the glow was off](faded-glow-turns-default-lights-on.md)
 - [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
 - [A far camera saw a glowing surface through what covered it](far-camera-sees-through-covers.md)
@@ -286,6 +292,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry live` kept an old sky](live-keeps-old-sky.md)
 - [`ferry live` gave a deleted light's changes to a new one in its place](live-knows-lights-by-place.md)
 - [`ferry live` lost control of a mesh light whose object was given a group](live-loses-a-regrouped-mesh-light.md)
+- [`ferry live` kept the old picture when a sublayer was saved](live-misses-a-sublayer.md)
 - [A click on a holdout in `ferry live` found "the sky"](live-pick-misses-holdout.md)
 - [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
 - [`ferry live` ignored an edited `shutter` and a saved source](live-reads-its-source-once.md)
@@ -300,6 +307,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`geomcolor` ignores its `index`](materialx-later-geomcolor-is-the-first.md)
 - [An override of a node in a .mtlx file is lost](materialx-node-override-lost.md)
 - [Some MaterialX nodes gave other values than MaterialX's own library](materialx-nodes-differ.md)
+- [A number in a .mtlx file is read in part](materialx-numbers-read-in-part.md)
 - [What Ferry does not read of a .mtlx file passes in silence](materialx-unread-parts-pass.md)
 - [A volume's material in a .mtlx file is lost](materialx-volume-material-lost.md)
 - [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
@@ -374,6 +382,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A save of the shot file in mid-sequence changed the later frames](sequence-rereads-shot.md)
 - [A sequence took up a new layer that hid one on the search path](sequence-takes-up-a-new-layer.md)
 - [Links after the sixteenth were dropped, and a link to a part was widened to its instance](seventeenth-link-lights-everything.md)
+- [A shader's inputs in a USD layer are not checked](shader-inputs-pass-unread.md)
 - [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md)
 - [`--threads` decided whether an instancer was seen](shared-prototype-takes-first-visibility.md)
 - [A sharp frame of a stage with no shutter has no motion vectors](sharp-frame-has-no-vectors.md)
@@ -483,6 +492,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A coordinator that has just started serves a revoked token](revoked-token-passes-at-start.md)
 - [A revoked token still worked at some coordinators](revoked-tokens.md)
 - [Another artist's scene could make the client upload a private image](scene-names-a-path.md)
+- [Every user could read a secure farm's store and logs](secure-farms-store-is-open.md)
 - [A stranger could use up etcd's descriptors](strangers-use-up-etcds-descriptors.md)
 - [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md)
 
@@ -682,11 +692,13 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A drained worker went back to draining again and again](drained-worker-flips.md)
 - [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md)
 - [An emptied failure domain still counted as full](emptied-domain-still-counts-as-full.md)
+- [A scene with no geometry rendered with no word](empty-scene-says-nothing.md)
 - [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)
 - [`ferry explain` blames regions and memory for a bad network](explain-names-the-wrong-limit.md)
 - [A studio's type that falls back to a USD shape was refused](fallback-shape-refused.md)
 - [`info` and `render` did not take a scene that a farm holds](farm-scene-not-readable.md)
 - [A first pass's senders could swamp a busy receiver](first-pass-swamps-a-receiver.md)
+- [New workers repeated their first reads of a small store](first-reads-of-the-store-are-repeated.md)
 - [The history checker called every worker absent, now and then](flaky-audit.md)
 - [Tests of real farms could fail by chance, in several small ways](flaky-farm-tests.md)
 - [The test of a full farm failed now and then](flaky-full-farm-test.md)
@@ -834,6 +846,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A small home sheds the same paths for ever](split-samples-leave-no-room.md)
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
+- [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [`ferry submit FILE` refused a camera that stood at zero or above it](submit-refuses-sound-shot.md)
@@ -859,6 +872,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A shot that named no object of its scene was acknowledged, and then failed](unknown-object-is-acknowledged.md)
 - [A glTF animation that was left out was refused as `motion`](unplayed-gltf-animation-is-refused.md)
 - [A source that could not be pushed blocked Save](unpushed-source-blocks-save.md)
+- [A shape that no ray sees is refused for its material](unseen-shapes-are-refused.md)
 - [A viewer could not fetch a Cryptomatte that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md)
 - [`ferry render` passes `--memory` with a volume that is larger than that](volume-passes-memory.md)
 - [`--vouch` by root said that it had worked, and the farm stayed down](vouch-as-root-does-nothing.md)

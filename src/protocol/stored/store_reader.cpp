@@ -75,6 +75,9 @@ void StoreReader::hedge_later(const Shared& call) {
   runtime_.after(patience, [this, unfinished = std::weak_ptr(call)] {
     const Shared slow = unfinished.lock();
     if (!slow || !slow->fills_the_window) return;
+    // A node's first calls also wait for the marker, behind those of every other new node.
+    if (last_success_ == Instant{} && runtime_.now() - slow->started_at < kSlowCallTimeout)
+      return hedge_later(slow);
     leave_the_window(*slow);
     if (slow->may_be_hedged) {
       slow->may_be_hedged = false;
