@@ -1,5 +1,7 @@
 # A shot adds to the scene's lists
 
+**Topic:** Importing and baking. **Question:** What of a scene's own shot does a shot file keep? **Answer:** All that it does not name, since its lists add to the scene's. **Key number:** -
+
 **Decision:** a shot's `objects`, `materials`, `emitters`, `groups` and `aovs` are laid over the scene's, and `replaces` names those that are not. A text that Ferry wrote has whole lists.
 **Date:** 2027-01-10. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # The fog is an object that can be held out
 
+**Topic:** Shading and lights. **Question:** Which render layer has the fog? **Answer:** The one that shows the object `fog`. **Key number:** Layers add up to the beauty, and had come to 1.79 times it
+
 **Decision:** the light that the fog scatters into a camera ray belongs to the object `fog`, whatever lies behind. A job's shot says so with `fog_is_an_object`.
 **Date:** 2027-01-10. **Status:** in use.
 

@@ -1,5 +1,7 @@
 # A scene's up axis chooses a shot's defaults
 
+**Topic:** Importing and baking. **Question:** How do a shot's defaults follow a Z-up stage? **Answer:** They are settled as the shot is laid, by an axis that the scene stores or implies. **Key number:** -
+
 **Decision:** a scene's shot has an `up_axis`, which is used only while a text is laid over it. A scene that states none is judged by its camera and its sky.
 **Date:** 2027-01-10. **Status:** in use.
 
