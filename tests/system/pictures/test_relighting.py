@@ -14,7 +14,7 @@ from random_scenes import RandomScene
 SEEDS = range(*map(int, os.environ.get("FERRY_RELIGHT_SEEDS", "0-4").split("-")))
 SCHEMA = json.loads((pathlib.Path(__file__).parents[3] / "docs/shot.schema.json").read_text())
 # Those that are left out never reach a farm.
-KEYS = sorted(SCHEMA["properties"].keys() - {"$schema", "base", "printed", "shutter"})
+KEYS = sorted(SCHEMA["properties"].keys() - {"$schema", "base", "printed", "replaces", "shutter", "up_axis"})
 LIGHT_KEYS = ("exposure", "casts_shadows", "visible_to_camera", "diffuse", "illuminates", "shadowed_by")
 
 
@@ -37,6 +37,7 @@ class Editor:
             "source_shutter_open": one_of(0, -0.25),
             "source_choices": one_of([], ["camera=/other"]),
             "idle_lights": one_of([], [{"group": "idle"}]),
+            "fog_is_an_object": one_of(False, True),
             "lacks_motion": one_of(False, True),
             "shutter_range": one_of((0, 1), (0.2, 0.6)),
         }
