@@ -15,7 +15,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
-- [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
 ## Fixed: lost data
@@ -200,6 +199,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The doctor passes a coordinator that cannot start](doctor-passes-nodes-that-cannot-start.md)
 - [The doctor tries the store only from the leader](doctor-passes-unreachable-store.md)
 - [`link/../x` was taken for another file](dots-after-a-link.md)
+- [Every render layer has the fog](every-layer-has-the-fog.md)
 - [Every level of detail is drawn at once](every-level-of-detail-is-drawn.md)
 - [A set that only glows got the default lights while the glow was off](faded-glow-turns-default-lights-on.md)
 - [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
@@ -240,6 +240,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A mesh light in a group ignored what was said of its object](grouped-mesh-light-ignores-its-object.md)
 - [A spot that grows within the shutter keeps its first power](growing-spot-keeps-its-first-power.md)
 - [What grew within the shutter kept the form that it began with](growing-surfaces-keep-their-first-form.md)
+- [The camera in an EXR's header is not the picture's](header-loses-the-clipping-planes.md)
 - [Displacement read the wrong channel, and float images lost their sign](height-and-normal-channels.md)
 - [A camera that a shot holds still keeps the blur of the stage's move](held-camera-keeps-its-blur.md)
 - [A light that a shot holds still keeps its streak](held-light-keeps-its-streak.md)
@@ -249,6 +250,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A glTF camera under a hidden node was passed over](hidden-gltf-camera.md)
 - [A frame that hid a payload cut to another camera](hidden-payload-changes-the-camera.md)
 - [Lights that were switched off in a payload turned the default lights on](hidden-payload-gets-default-lights.md)
+- [One holdout uncovers a stage's hidden cards](holdout-unhides-the-stages-cards.md)
 - [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md)
 - [With a closed shutter, instances are not matched by their `ids`](ids-unmatched-with-closed-shutter.md)
 - [The colour space, wrap or path of an image was misread](image-spaces-misread.md)
@@ -476,6 +478,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A nest that was both wide and large was misplaced](wide-nest-is-misplaced.md)
 - [A rectangle that widens within the shutter also widens its cone](widening-light-widens-its-cone.md)
 - [What an importer could not render ended in exit 0](wrong-pictures-exit-0.md)
+- [A Z-up stage has the defaults of a Y-up one](z-up-stage-has-y-up-defaults.md)
 
 ## Fixed: security
 
@@ -849,6 +852,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
+- [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
 - [`ferry submit FILE` refused a camera that stood at zero or above it](submit-refuses-sound-shot.md)
 - [A submit waits for a frozen worker](submit-waits-for-a-frozen-worker.md)
 - [While the store is down, the next try cancels a frame that was delivered](supersede-cancels-a-delivered-frame.md)

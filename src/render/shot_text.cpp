@@ -4,6 +4,7 @@
 
 #include "base/utf8.h"
 #include "scene/image_blob.h"
+#include "scene/name_pattern.h"
 #include "shading/lights/light_groups.h"
 #include "shading/shot/drift_choice.h"
 #include "shading/shot/item_matching.h"
@@ -11,6 +12,7 @@
 #include "shading/shot/light_identity.h"
 #include "shading/shot/shot_images.h"
 #include "shading/shot/strict_json.h"
+#include "shading/shot/up_axis.h"
 
 namespace ferry {
 namespace {
@@ -27,6 +29,7 @@ Shot parse_scene_shot(const NamedShot& named) {
     throw BadInput("{}: names the file {}, but a scene must bring its own images", source,
                    as_plain_text(image));
   });
+  set_up_axis(shot, shot.up_axis ? *shot.up_axis : guess_up_axis(shot));
   return shot;
 }
 
@@ -37,6 +40,11 @@ bool has_other_than_zero(const Json& json) {
 
 // A print has the key even for a camera that stands still.
 bool states_motion(const Json& record) { return has_other_than_zero(member(record, "motion")); }
+
+bool changes_the_fog(const ObjectSetting& setting) {
+  return (setting.visible || setting.visible_to_camera || setting.holdout) &&
+         NamePattern(setting.name).matches(kNameOfFog);
+}
 
 bool was_baked_with_drifts(const Shot& scenes) {
   return std::ranges::count(scenes.source_choices, kDriftChoice) > 0;
@@ -69,46 +77,88 @@ LaidShot ShotText::lay_over(std::span<const NamedShot> scene_shots, const Laying
   if (scene_shots.empty()) throw BadInput("the scene has no shot to lay {} over", source_);
   std::string base = laying.base.value_or(scene_shots.front().name);
   if (const Json& own = member(outline(), "base"); own.is_string()) base = own;
-  Shot scenes = named_shot(scene_shots, base);
-  const bool lists_lights = member(outline(), "lights").is_array();
-  if (laying.wants_origins && !lists_lights) identify_lights(scenes.lights);
+  LaidShot laid = lay_over_shot(named_shot(scene_shots, base), laying);
+  finish_laying(laid);
+  return laid;
+}
 
-  LaidShot laid{.frame = laying.frame.value_or(kBeforeAnyKey)};
+LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
+  const bool lists_lights = member(outline(), "lights").is_array();
+  if (laying.wants_origins && !lists_lights) identify_lights(below.lights);
+  if (const std::optional<UpAxis> axis = own_up_axis()) set_up_axis(below, *axis);
+  below.fog_is_an_object = outline().contains("fog_is_an_object") || !was_written_by_ferry();
+
+  LaidShot laid{.frame = laying.frame.value_or(kBeforeAnyKey), .up_axis = up_axis_of(below)};
   const std::string source =
       laying.frame ? fmt::format("{}, at frame {}", source_, laid.frame) : source_;
-  ShotExtras extras{.has_vectors = laying.has_vectors};
+  ShotExtras extras{.has_vectors = laying.has_vectors, .has_whole_lists = was_written_by_ferry()};
   const auto parse = [&](std::string_view text) {
     return parse_shot(
-        text, source, scenes, laid.frame, [&](const std::string&) { return scenes; }, extras);
+        text, source, below, laid.frame, [&](const std::string&) { return below; }, extras);
   };
   laid.shot = parse(text_);
-  if (laid.shot.source_shutter && outline().contains(kPrintedKey)) {
-    check_choices(scenes);
-    FollowedShot followed = following_the_scene(text_, source, scenes);
+  if (laid.shot.source_shutter && is_print_of_an_animation(outline())) {
+    check_choices(below);
+    FollowedShot followed = following_the_scene(text_, source, below);
     extras.light_changes = std::move(followed.light_changes);
     laid.shot = parse(followed.text);
     laid.origins = std::move(followed.origins);
+  } else if (outline().contains(kPrintedKey)) {
+    extras.lists = rules_following_the_scene(outline(), source, below);
+    const Json rules = Json::parse(extras.lists);
+    if (std::ranges::any_of(
+            rules.items(), [&](const auto& list) { return list.value() != outline()[list.key()]; }))
+      laid.shot = parse(text_);
   }
   if (laying.wants_origins && lists_lights && laid.origins.empty()) {
     for (size_t item = 0; item < laid.shot.lights.size(); ++item)
       laid.origins.push_back({.item = item});
   }
-  check_shutter(laying, scenes, laid.shot);
-  if (was_baked_with_drifts(scenes)) laid.shot.shutter_range = scenes.shutter_range;
-
-  laid.shot.source_choices.clear();
-  keep_only_idle_groups(laid.shot);
+  check_shutter(laying, below, laid.shot);
+  if (was_baked_with_drifts(below)) laid.shot.shutter_range = below.shutter_range;
+  laid.shot.source_choices = std::move(below.source_choices);
   laid.origins.resize(laying.wants_origins ? laid.shot.lights.size() : 0);
-  for (size_t i = 0; i < laid.origins.size(); ++i) laid.origins[i].id = laid.shot.lights[i].id;
-  for (Light& light : laid.shot.lights) light.id = std::string();
   return laid;
+}
+
+void finish_laying(LaidShot& laid) {
+  laid.shot.source_choices.clear();
+  laid.shot.up_axis.reset();
+  Shot& shot = laid.shot;
+  shot.fog_is_an_object =
+      shot.fog.density > 0 && !shot.objects.empty() &&
+      (shot.fog_is_an_object || std::ranges::any_of(shot.objects, changes_the_fog));
+  keep_only_idle_groups(laid.shot);
+  for (size_t i = 0; i < laid.origins.size(); ++i) laid.origins[i].id = laid.shot.lights[i].id;
+  for (Light& light : laid.shot.lights) {
+    light.id = std::string();
+    if (mesh_of(light) != nullptr)
+      std::get<MeshShape>(std::get<AreaLight>(light.source).shape).keeps_intensity = false;
+  }
+}
+
+bool ShotText::has_every_key() const {
+  const auto has = [&](std::string_view key) { return outline().contains(key); };
+  return std::ranges::all_of(kKeysOfAWholeShot, has) && member(outline(), "lights").is_array();
+}
+
+bool ShotText::was_written_by_ferry() const {
+  return outline().contains(kPrintedKey) || has_every_key();
+}
+
+// Where Ferry writes no axis, it leaves out of its lights the values that are usual for +y.
+std::optional<UpAxis> ShotText::own_up_axis() const {
+  const Json& axis = member(outline(), "up_axis");
+  if (axis.is_object()) (Place(source_) / "up_axis").fail("must be y or z, and cannot have keys");
+  if (axis == "z") return UpAxis::kZ;
+  if (axis == "y" || was_written_by_ferry()) return UpAxis::kY;
+  return std::nullopt;
 }
 
 bool ShotText::is_complete() const {
   const auto has = [&](std::string_view key) { return outline().contains(key); };
-  constexpr std::array kAlwaysWritten{"resolution", "camera", "groups", "objects", "materials"};
-  return std::ranges::all_of(kAlwaysWritten, has) && member(outline(), "lights").is_array() &&
-         !has("base") && !has(kPrintedKey) && (has("source_shutter") || !has("shutter"));
+  return has_every_key() && !has("up_axis") && !has("base") && !has(kPrintedKey) &&
+         (has("source_shutter") || !has("shutter"));
 }
 
 bool ShotText::has_any_keys() const {

@@ -107,7 +107,8 @@ LoadedShot SessionScene::lay_over(const Version& version, const ShotOptions& giv
   return {.shot = std::move(laid.shot),
           .scene = version.scene,
           .origins = std::move(laid.origins),
-          .frame = laid.frame};
+          .frame = laid.frame,
+          .up_axis = laid.up_axis};
 }
 
 bool SessionScene::is_source_out_of_date() {

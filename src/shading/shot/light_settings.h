@@ -47,6 +47,8 @@ struct SpotLight {
   DoorSettings doors;
   bool keeps_radiance = false;  // If so, its intensity follows its ball's area as that grows.
 
+  // Whether its `up` has any effect.
+  bool has_a_top() const { return !ies.empty() || !gobo.empty() || !doors.are_open(); }
   bool has_shown_ball() const { return shows_ball && radius > 0; }
 };
 
@@ -103,6 +105,8 @@ struct MeshShape {
   float slack = 0;    // How far it may stray from the object as they move.
   // How far each position has gone, before the light's own motion, at even steps of time.
   std::vector<std::vector<Vec3d>> deformation;
+  bool keeps_intensity =
+      false;  // When a shot gives it a radius, as the spot that it stands for does.
 };
 
 // A factor on an area light's radiance, by the direction in which a ray leaves it.
@@ -117,6 +121,8 @@ struct AreaBeam {
   Vec3d axis;  // Zero stands for where a disk or a rectangle faces, and for down on other shapes.
   DoorSettings doors;
 
+  // Whether its `ies_up` may have any effect.
+  bool has_a_top() const { return !ies.empty() || !doors.are_open(); }
   bool is_even() const {
     return cone_angle == 180 && cone_softness == 0 && focus == 0 && ies.empty() && doors.are_open();
   }
