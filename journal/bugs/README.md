@@ -147,6 +147,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The API took an override of a material that the scene lacked, and changed nothing](api-ignores-unknown-material.md)
 - [Applied schemas that change a picture are dropped](applied-schemas-are-dropped.md)
 - [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
+- [Arnold's rendering space was ignored](arnold-rendering-space-was-ignored.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
 - [A leader on a former copy of the store acknowledged a backup that was only there](backup-goes-to-a-former-copy.md)
 - [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
@@ -173,6 +174,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Panes counted as scatterings, and so were clamped and used up bounces](clamp-dims-view-through-panes.md)
 - [A light just behind a clear one was counted twice](clear-twin-counted-twice.md)
 - [A camera's clipping planes were ignored](clipping-ignored.md)
+- [`--aovs closest_motion` gave no vectors for an animated file](closest-motion-lacked-its-vectors.md)
 - [A coat over metal was up to 1.8 times too bright](coat-over-metal-too-bright.md)
 - [A smooth coat followed the normal map of its base](coat-takes-base-normal-map.md)
 - [A saturated texture under a pbrt coat was too saturated](coated-textures-too-saturated.md)
@@ -189,6 +191,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Some glows still turn the default lights on or off wrongly](default-lights-misjudge-some-glows.md)
 - [`--denoise` darkened narrow crops](denoised-pixel-goes-black.md)
 - [`--denoise` spoiled an image's edges, and left noise in narrow crops](denoiser-spoils-edges.md)
+- [A depth that asked for the closest sample was a mean](depth-ignored-its-closest-filter.md)
 - [`ferry diff` passed files that differ](diff-passes-different-files.md)
 - [Dim lights in Blender's glTF files were 683 times too bright](dim-blender-lights.md)
 - [The doctor called an etcd member down just after `ferry farm up`](doctor-after-farm-up.md)
@@ -407,6 +410,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A minute mesh within 1,024 of its prototype's zero was rounded away](speck-near-prototypes-zero.md)
 - [Smoke with its velocity in three grids is sharp](split-velocity-fields-ignored.md)
 - [A USD stage baked to another scene for each number of cores](stage-depends-on-cores.md)
+- [A stage's ray depths were dropped](stage-ray-depths-were-dropped.md)
 - [The queue showed another job's thumbnail](stale-thumbnail.md)
 - [An anisotropic standard surface was much smoother than MaterialX's](standard-surface-anisotropy-too-smooth.md)
 - [A still with no time did not blur its shot's keys](still-does-not-blur-its-keys.md)
@@ -735,6 +739,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The lights of instances change their name when the first instance is hidden](instanced-lights-change-their-name.md)
 - [A large point instancer took twice `--memory`](instancer-exceeds-memory.md)
 - [Of several stuck jobs, only the first said why](job-behind-a-stall-has-no-reason.md)
+- [Karma's albedo and Cryptomatte were refused](karma-stock-layers-were-refused.md)
 - [Keys that the guide allows stopped a sequence after its first frame](keys-refused-in-mid-sequence.md)
 - [Some harmless attributes of other renderers were refused](labels-for-renderers-are-refused.md)
 - [`ferry render` passes a `--memory` that has no room for the image, and says nothing](large-frame-passes-memory.md)
@@ -874,6 +879,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An image could expire early after records had been taken back](two-jobs-share-an-ending.md)
 - [A sound text PLY file with no final newline was refused](unended-ply-refused.md)
 - [A shot that named no object of its scene was acknowledged, and then failed](unknown-object-is-acknowledged.md)
+- [A render pass that nobody named refused its stage](unnamed-render-pass-was-refused.md)
 - [A glTF animation that was left out was refused as `motion`](unplayed-gltf-animation-is-refused.md)
 - [A source that could not be pushed blocked Save](unpushed-source-blocks-save.md)
 - [A shape that no ray sees is refused for its material](unseen-shapes-are-refused.md)
