@@ -6,12 +6,13 @@
 #include <bit>
 #include <numbers>
 
+#include "render/image/tone_map.h"
+
 namespace ferry {
 namespace {
 
 // A PNG shows this as 2 of 255.
 constexpr float kBlack = 0.003f;
-constexpr float kMiddleGray = 0.18f;
 // A picture is dark unless one pixel in this many is lit, so a small lamp in view does not count.
 constexpr uint64_t kOneLitIn = 20;
 

@@ -50,7 +50,7 @@ TEST_F(Proofs, OfABlankTileAreAllZeroInEveryLayerAtEveryStep) {
 TEST_F(Proofs, OfMotionHaveItsTwoChannelsAndAZero) {
   layout_.add_light({.color = {5, 6, 7}}, tile_.at({0, 0}));
   layout_.add_first_hit({.motion = {2, -3}}, tile_.at({0, 0}));
-  const std::vector<float> values = fetch("motion", 1);
+  const std::vector<float> values = fetch("motion_mean", 1);
   EXPECT_EQ(std::tuple(values[0], values[1], values[2]), std::tuple(2, -3, 0));
 }
 
