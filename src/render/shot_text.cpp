@@ -252,11 +252,13 @@ std::string ShotText::lack_of_motion(const Laying& laying, const Shot& scenes,
         "shorten; render from a USD stage itself, or give the camera keys",
         *shutter, whole);
   }
-  if (shutter == 0 && whole == 0 && laying.is_baked &&
+  // An earlier release baked a stage's own layer of vectors with none, and that scene must render.
+  const bool leaves_it_sharp =
+      !shutter && scenes.source_shutter && !scenes.aovs.has_motion() && !blurs_by_hand();
+  if ((shutter == 0 || leaves_it_sharp) && whole == 0 && laying.is_baked &&
       laying.has_vectors.value_or(shot.aovs.has_motion())) {
     return "is 0, but the scene's animated file was read with none, so the layer `motion` would be "
-           "empty; "
-           "render from that file itself";
+           "empty; render from that file itself";
   }
   return {};
 }

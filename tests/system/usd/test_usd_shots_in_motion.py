@@ -61,6 +61,15 @@ class WithinTheShutter(SetTest):
         image = self.third(self.set_with(shutter=0), aovs=["motion"], shutter=0)
         self.assertGreater(abs(image["motion.X"]).max(), 1)
 
+    def test_a_sharp_bake_refuses_the_vectors_that_it_lacks(self):
+        self.ferry("bake", self.set_with(shutter=0), "--time", 3, "-o", "sharp")
+        self.write("vectors.json", json.dumps({"aovs": ["motion"]}))
+        frame = "render", "sharp", "--resolution", "8x8", "--spp", 1, "-o", "out.exr"
+        for asking in ("--aovs", "motion"), ("--aovs", "closest_motion"), ("--shot", "vectors.json"):
+            with self.subTest(asking):
+                self.assert_fails((*frame, *asking), "the layer `motion` would be empty", "--allow motion")
+        self.ferry(*frame, "--aovs", "motion", "--allow", "motion")
+
     def test_a_light_that_a_shot_holds_has_no_streak(self):
         def width(place):
             stage = self.set_with(prim("SphereLight", "lamp", LAMP, placed(translate=place)))
