@@ -7,6 +7,7 @@
 #include "import/pbrt/render_options.h"
 #include "import/pbrt/transform_directive.h"
 #include "import/pbrt/world_builder.h"
+#include "shading/shot/up_axis.h"
 
 namespace ferry::pbrt {
 namespace {
@@ -439,6 +440,10 @@ ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, War
   ImportedShot imported =
       pbrt::Interpreter(context, files, definitions, &builders).run(path).to_shot(context);
   imported.shot.lights = builders.world.finish();
+  for (Light& light : imported.shot.lights) {
+    if (auto* spot = std::get_if<SpotLight>(&light.source))
+      spot->up = zenith_of(up_axis_of(imported.shot));
+  }
   files.require_unchanged();
   return imported;
 }

@@ -70,7 +70,10 @@ void set_up_axis(Shot& shot, UpAxis axis) {
 void turn_defaults(UpAxis axis, Light& light) {
   if (axis == UpAxis::kY) return;
   const Vec3d down{0, 0, -1};
-  if (auto* spot = std::get_if<SpotLight>(&light.source)) spot->direction = down;
+  if (auto* spot = std::get_if<SpotLight>(&light.source)) {
+    spot->direction = down;
+    spot->up = zenith_of(axis);
+  }
   if (auto* sun = std::get_if<DistantLight>(&light.source)) sun->direction = down;
   auto* area = std::get_if<AreaLight>(&light.source);
   if (area == nullptr) return;
@@ -79,10 +82,10 @@ void turn_defaults(UpAxis axis, Light& light) {
 }
 
 IdleBearings::IdleBearings(const Light& light) {
-  if (const auto* spot = std::get_if<SpotLight>(&light.source)) {
-    top = !spot->has_a_top() && spot->up == SpotLight{}.up;
-  } else if (const auto* area = std::get_if<AreaLight>(&light.source)) {
-    top = !area->beam.has_a_top() && area->beam.ies_up == AreaBeam{}.ies_up;
+  if (const auto* area = std::get_if<AreaLight>(&light.source)) {
+    // A spot always has a top of its own, even where it is stretched into a mesh.
+    const bool is_a_spot = mesh_of(light) != nullptr && mesh_of(light)->keeps_intensity;
+    top = !is_a_spot && !area->beam.has_a_top() && area->beam.ies_up == AreaBeam{}.ies_up;
     beam_axis = area->beam.is_even() && !has_a_facing(*area);
   } else if (const auto* sky = std::get_if<EnvironmentLight>(&light.source)) {
     sky_matrix = sky->image.empty();
@@ -91,9 +94,7 @@ IdleBearings::IdleBearings(const Light& light) {
 
 void IdleBearings::settle(UpAxis axis, const nlohmann::json& stated, Light& light) const {
   if (axis == UpAxis::kY) return;
-  if (auto* spot = std::get_if<SpotLight>(&light.source)) {
-    if (top && spot->has_a_top() && !stated.contains("up")) spot->up = zenith_of(axis);
-  } else if (auto* area = std::get_if<AreaLight>(&light.source)) {
+  if (auto* area = std::get_if<AreaLight>(&light.source)) {
     AreaBeam& beam = area->beam;
     const bool states_top =
         stated.contains("ies_up") || (mesh_of(light) != nullptr && stated.contains("up"));

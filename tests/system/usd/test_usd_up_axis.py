@@ -69,6 +69,19 @@ class UpAxis(UsdTest):
                 with self.subTest(value=value):
                     self.assert_alike({key: value})
 
+    def test_a_stages_spot_keeps_its_own_top(self):
+        """Turned about y alone, its top is +y, which is also what a light with no top of its own has."""
+        beam = "float inputs:intensity = 900\nfloat inputs:radius = 0.1\nfloat inputs:shaping:cone:angle = 60"
+        camera = prim("Camera", "camera", "float focalLength = 12", placed(translate=(0, 0, 8)))
+        for scale in (1, 1, 1), (2, 1, 1):
+            pose = placed(translate=(1, 0, 3), rotateXYZ=(0, 20, 0), scale=scale)
+            spot = prim("SphereLight", "spot", beam, pose, metadata='prepend apiSchemas = ["ShapingAPI"]')
+            stage = self.layer("spot.usda", camera, spot, prim("Cube", "floor", placed(scale=(9, 9, 0.1))), metadata='upAxis = "Z"')
+            with self.subTest(scale=scale):
+                left, stated = (self.render(stage, resolution=[16, 12], lights={"/spot": DOORS | top}).rgb for top in ({}, {"up": [0, 1, 0]}))
+                self.assertGreater(stated.mean(), 1e-3)
+                numpy.testing.assert_array_equal(left, stated)
+
     def test_the_default_camera_and_lights_do(self):
         for camera in (None, (-20, 30, 0)):
             self.assert_alike({}, [self.baked(axis, camera, lights=False) for axis in "YZ"])
@@ -108,6 +121,11 @@ class UpAxis(UsdTest):
         ):
             with self.subTest(view=view):
                 self.assertEqual(self.shot(self.write("ball.pbrt", f"{view}\n{world}")).get("up_axis", "y"), axis)
+
+    def test_a_pbrt_spot_has_its_top_toward_the_axis(self):
+        spot = 'LightSource "spot" "point3 from" [3 0 2] "point3 to" [0 0 0]'
+        scene = self.write("spot.pbrt", f'LookAt 3 4 1.5  0 0 0  0 0 1\nCamera "perspective"\nWorldBegin\n{spot}\nShape "sphere"')
+        self.assertEqual(self.shot(scene)["lights"][0]["up"], [0, 0, 1])
 
     def test_a_shot_may_state_the_axis(self):
         self.baked("Z")
