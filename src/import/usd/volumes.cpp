@@ -43,14 +43,15 @@ class VolumeField {
 
   // In voxels a second.
   double top_speed() const {
-    return !velocity_.empty() ? vdb::GridReader(grids_, velocity_, 0, memory_).header().top_speed
-                              : 0;
+    return !velocity_.empty()
+               ? vdb::GridReader(grids_, velocity_, 0, is_zero_empty(), memory_).header().top_speed
+               : 0;
   }
 
   // Returns what places the voxels.
   Transform pour(double seconds, const std::function<void(Voxels)>& take) const {
     vdb::GridReader reader(grids_, std::span(velocity_).first(seconds != 0 ? velocity_.size() : 0),
-                           seconds, memory_);
+                           seconds, is_zero_empty(), memory_);
     Voxels voxels;
     while (const std::optional<vdb::Cube> cube = reader.next()) {
       if (voxels.are_ample_before(lower_of(*cube))) take(std::exchange(voxels, {}));
@@ -65,6 +66,13 @@ class VolumeField {
   }
 
  private:
+  bool is_zero_empty() const {
+    if (!program_) return true;
+    Rgb value;
+    run_on_texels(*program_, std::vector<Rgba>(grids_.size(), {{}, 0}), std::span(&value, 1));
+    return is_black(value);
+  }
+
   void add(const vdb::Cube& cube, const vdb::GridReader& reader, Voxels& voxels) const {
     const Vec3f lower = lower_of(cube);
     const auto size = static_cast<float>(cube.size);

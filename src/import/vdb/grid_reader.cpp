@@ -18,10 +18,10 @@ constexpr uint64_t kLeastMemory = 96 * kMegabyte;
 
 std::vector<std::string> command_for(std::span<const GridName> fields,
                                      std::span<const GridName> velocity, double seconds,
-                                     uint64_t memory) {
-  std::vector<std::string> command{own_program().parent_path() / "ferry-vdb",
-                                   fmt::to_string(max(memory, kLeastMemory)),
-                                   fmt::to_string(seconds), fmt::to_string(fields.size())};
+                                     bool is_zero_empty, uint64_t memory) {
+  std::vector<std::string> command{
+      own_program().parent_path() / "ferry-vdb", fmt::to_string(max(memory, kLeastMemory)),
+      fmt::to_string(seconds), is_zero_empty ? "empty" : "filled", fmt::to_string(fields.size())};
   const auto add = [&](const GridName& name) {
     command.insert(command.end(),
                    {name.path, fmt::to_string(name.offset), name.grid, name.field_class,
@@ -43,9 +43,9 @@ std::map<std::string, Stamp> stamps_of(std::span<const GridName> fields,
 }  // namespace
 
 GridReader::GridReader(std::span<const GridName> fields, std::span<const GridName> velocity,
-                       double seconds, uint64_t memory)
+                       double seconds, bool is_zero_empty, uint64_t memory)
     : stamps_(stamps_of(fields, velocity)),
-      child_(command_for(fields, velocity, seconds, memory),
+      child_(command_for(fields, velocity, seconds, is_zero_empty, memory),
              {{STDOUT_FILENO, &pipe_.second.value()}, {STDERR_FILENO, &complaint_}}) {
   pipe_.second.reset();
   for (const GridName& field : fields) {

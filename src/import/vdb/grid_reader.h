@@ -23,8 +23,9 @@ struct GridName {
 class GridReader {
  public:
   // The fields are moved along the velocity, which has no, one or three grids, for so many seconds.
+  // `is_zero_empty` is ZERO of wire.h.
   GridReader(std::span<const GridName> fields, std::span<const GridName> velocity, double seconds,
-             uint64_t memory);
+             bool is_zero_empty, uint64_t memory);
 
   const Header& header() const { return header_; }
   Transform to_world() const { return std::bit_cast<Transform>(header_.to_world); }

@@ -5,11 +5,14 @@
 
 // What the program ferry-vdb (reader/) writes. It is started as
 //
-//   ferry-vdb MEMORY SECONDS FIELDS (PATH OFFSET GRID CLASS TRANSFORM)...
+//   ferry-vdb MEMORY SECONDS ZERO FIELDS (PATH OFFSET GRID CLASS TRANSFORM)...
 //
 // with that many grids that are fields, and then perhaps one or three of a velocity, along which it
 // moves them for so many seconds. It samples them all at the voxels of the first. It writes a
 // Header, and then for each cube in which any field is active a Cube and its floats.
+//
+// ZERO is "empty" if a voxel at which every field is zero holds nothing, and else "filled". The
+// velocity where there is nothing does not count toward `top_speed`.
 //
 // CLASS is UsdVol's `fieldClass`, for a grid that states none. TRANSFORM follows the grid's own,
 // and is twelve numbers, laid out as `to_world` is. Either may be empty.

@@ -135,9 +135,12 @@ class Light(VolumeTest):
 class Motion(VolumeTest):
     SHUTTER = 'over "camera" {\ndouble shutter:open = 0\ndouble shutter:close = 1\n}'
 
-    def assert_sweeps(self, *grids, body=""):
+    def assert_sweeps(self, *grids, body="", empty=None):
         """A block, from x = 2 to 4, goes on by 2."""
-        block = self.slab(body, grids=[box((2, -1, 0), (4, 5, 0.5)), *grids])
+        density = box((2, -1, 0), (4, 5, 0.5))
+        if empty:
+            density.fill(tuple(round(8 * x) for x in empty[0]), tuple(round(8 * x) - 1 for x in empty[1]), 0.0)
+        block = self.slab(body, grids=[density, *grids])
         self.layer("shutter.usda", self.SHUTTER)
         stage = self.stage(block, smoke("smoke", 2), metadata="subLayers = [@./shutter.usda@]")
         x = (numpy.arange(8 * PIXELS) + 0.5) / PIXELS
@@ -160,6 +163,22 @@ class Motion(VolumeTest):
 
     def test_velocities_that_are_kept_only_where_the_smoke_is(self):
         self.assert_sweeps(box((2, -1, 0), (4, 5, 0.5), (48, 0, 0), "vel"))
+
+    def test_wild_velocities_where_there_is_no_smoke_carry_nothing(self):
+        """They lie against the block, ahead of it, far off, and in a tile. Some voxels of no density are active."""
+
+        def with_strays(name, usual, wild):
+            speeds = box((2, -1, 0), (4, 5, 0.5), usual, name)
+            for voxel in (32, 8, 1), (44, 16, 2), (15, 8, 1), (9000, 0, 0):
+                speeds.getAccessor().setValueOn(voxel, wild)
+            speeds.fill((64, 0, 0), (127, 63, 63), wild)
+            return speeds
+
+        for wild in 2000, 1e30, math.nan:
+            with self.subTest(wild):
+                self.assert_sweeps(with_strays("vel", (48, 0, 0), (wild, 0, 0)), empty=((4, -1, 0), (8, 5, 0.5)))
+        still = [box((2, -1, 0), (4, 5, 0.5), 0.0, f"vel_{axis}") for axis in "yz"]
+        self.assert_sweeps(with_strays("vel_x", 48.0, 2000.0), *still)
 
     def test_one_wild_velocity_is_refused(self):
         self.layer("shutter.usda", self.SHUTTER)

@@ -14,6 +14,9 @@ using openvdb::Coord;
 // all zero in a voxel that is not.
 using Voxel = openvdb::Vec4s;
 
+// The side of a tile at each depth of a grid's tree, down to a voxel.
+inline constexpr std::array kTileSizes = {4096, 128, 8, 1};
+
 // A grid of any type. A level set is the fog that fills it.
 class Field {
  public:
@@ -92,8 +95,7 @@ class FieldOf final : public Field {
   }
 
   int tile_size(Coord place) const override {
-    constexpr std::array kByDepth = {4096, 128, 8, 1};
-    return kByDepth.at(std::max(grid_->tree().getValueDepth(place), 0));
+    return kTileSizes.at(std::max(grid_->tree().getValueDepth(place), 0));
   }
 
   void forget() override {

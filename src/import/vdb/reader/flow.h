@@ -17,10 +17,11 @@ void for_each_cube(const openvdb::CoordBBox& cells, int size, const auto& visit)
   }
 }
 
+inline constexpr double kFarthestVoxel = 1 << 22;
+
 inline openvdb::CoordBBox cells_of(const openvdb::BBoxd& box) {
-  constexpr double kFarthest = 1 << 22;
   for (int axis = 0; axis < 3; ++axis) {
-    if (!(box.min()[axis] > -kFarthest && box.max()[axis] < kFarthest))
+    if (!(box.min()[axis] > -kFarthestVoxel && box.max()[axis] < kFarthestVoxel))
       throw Refusal("has a voxel that is more than 4194304 from its grid's origin");
   }
   return {Coord::floor(box.min()), Coord::ceil(box.max()).offsetBy(-1)};

@@ -11,6 +11,7 @@
 #include <span>
 
 #include "import/vdb/reader/joined_field.h"
+#include "import/vdb/reader/stray_speeds.h"
 
 namespace ferry::vdb {
 namespace {
@@ -47,11 +48,12 @@ void drop_pages_of_files() {
 class Cutter {
  public:
   Cutter(std::vector<std::unique_ptr<Field>> fields, std::unique_ptr<Field> velocity,
-         const openvdb::Mat3d& turn, double seconds)
+         const openvdb::Mat3d& turn, double seconds, bool is_zero_empty)
       : fields_(std::move(fields)),
         velocity_(std::move(velocity)),
         turn_(turn),
         seconds_(seconds),
+        is_zero_empty_(is_zero_empty),
         lattice_(fields_.at(0)->transform()) {
     for (const auto& field : fields_) is_aligned_.push_back(field->transform() == lattice_);
   }
@@ -61,7 +63,8 @@ class Cutter {
     write(std::span(&header, 1));
     std::fflush(pipe_to_ferry());
     if (header.top_speed * seconds_ != 0) {
-      flow_.emplace(*velocity_, lattice_, turn_, seconds_).for_each_cube_reached([&](Coord cube) {
+      WithoutStrays& tame = tame_velocity_.emplace(*velocity_, speedometer(), header.top_speed);
+      flow_.emplace(tame, lattice_, turn_, seconds_).for_each_cube_reached([&](Coord cube) {
         mark({cube, cube});
       });
     }
@@ -86,20 +89,16 @@ class Cutter {
     return lower.offsetBy((corner >> 2) * size, (corner >> 1 & 1) * size, (corner & 1) * size);
   }
 
+  Speedometer speedometer() const { return {lattice_, turn_}; }
+
   Header describe() const {
     Header header{};
     const openvdb::Mat4d matrix = lattice_.baseMap()->getAffineMap()->getMat4();
     for (int i = 0; i < 12; ++i) header.to_world[i] = matrix(i / 3, i % 3);
     for (size_t i = 0; i < fields_.size(); ++i) header.channels.at(i) = fields_[i]->channels();
-    const openvdb::Vec3d voxel = lattice_.voxelSize();
     if (!velocity_) return header;
     if (velocity_->channels() != 3) throw Refusal("its grid of velocities does not hold vectors");
-    velocity_->for_each_value([&](const openvdb::CoordBBox&, const Voxel& value) {
-      const double speed = (openvdb::Vec3d(value.getVec3()) * turn_).length() /
-                           std::min({voxel[0], voxel[1], voxel[2]});
-      if (!std::isfinite(speed)) throw Refusal("has a velocity that is not finite");
-      header.top_speed = std::max(header.top_speed, speed);
-    });
+    header.top_speed = top_speed_within(fields_, is_zero_empty_, *velocity_, speedometer());
     return header;
   }
 
@@ -180,9 +179,12 @@ class Cutter {
   const std::unique_ptr<Field> velocity_;
   const openvdb::Mat3d turn_;  // Takes the velocities out of the space of their own prim.
   const double seconds_;
+  const bool is_zero_empty_;
   const openvdb::math::Transform& lattice_;
   std::vector<bool> is_aligned_;  // Whether each field's voxels are the lattice's.
-  std::optional<Flow> flow_;      // If anything moves.
+  // These two are there if anything moves.
+  std::optional<WithoutStrays> tame_velocity_;
+  std::optional<Flow> flow_;
   std::map<Coord, CubeSet> blocks_;
   std::vector<float> floats_;
 };
@@ -194,13 +196,13 @@ void run(std::span<char*> arguments, std::string& culprit) {
   setrlimit(RLIMIT_DATA, &limit);
   openvdb::initialize();
   if (!HalfGrid::isRegistered()) HalfGrid::registerGrid();
-  const size_t field_count = std::stoul(arguments[2]);
+  const size_t field_count = std::stoul(arguments[3]);
   std::vector<std::unique_ptr<Field>> fields;
   std::vector<std::unique_ptr<Field>> speeds;
   openvdb::Mat3d turn = openvdb::Mat3d::identity();
   openvdb::math::Transform::Ptr lattice;  // That of the first grid that there is.
   std::string files;
-  for (auto grid = arguments.subspan(3); !grid.empty(); grid = grid.subspan(5)) {
+  for (auto grid = arguments.subspan(4); !grid.empty(); grid = grid.subspan(5)) {
     culprit = grid[0];
     auto& list = fields.size() < field_count ? fields : speeds;
     const openvdb::GridBase::Ptr read = read_grid(grid[0], std::stoll(grid[1]), grid[2]);
@@ -221,14 +223,16 @@ void run(std::span<char*> arguments, std::string& culprit) {
   }
   std::unique_ptr<Field> velocity = speeds.size() == 1 ? std::move(speeds[0]) : nullptr;
   if (speeds.size() > 1) velocity = std::make_unique<JoinedField>(std::move(speeds));
-  Cutter(std::move(fields), std::move(velocity), turn, std::stod(arguments[1])).run();
+  Cutter(std::move(fields), std::move(velocity), turn, std::stod(arguments[1]),
+         std::string_view(arguments[2]) == "empty")
+      .run();
 }
 
 }  // namespace
 }  // namespace ferry::vdb
 
 int main(int count, char** arguments) {
-  if (count < 9 || count % 5 != 4) {
+  if (count < 10 || count % 5 != 0) {
     std::cerr << "ferry-vdb reads OpenVDB files for ferry, which starts it by itself\n";
     return 1;
   }
