@@ -1,6 +1,7 @@
 #include "bake/placed_strands.h"
 
 #include "bake/placed_mesh.h"
+#include "base/math/basis.h"
 #include "base/math/packing.h"
 
 namespace ferry {
@@ -43,7 +44,13 @@ PlacedStrands::PlacedStrands(const Strands& strands, const Transform& transform,
       place_points({key + first, count, is_closed}, transform.linear, place);
     strands_.push_back({first, count, is_closed, name_of({first, count}, named_keys, seed)});
   });
-  if (drift && keys_ > 1) set_adrift(*drift, place);
+  if (!drift || keys_ == 1) return;
+  set_adrift(*drift, place);
+  if (const std::optional<Transform> inverse = transform.inverse()) {
+    rolls_.resize(strands.point_count());
+    for (const Strand& strand : strands_)
+      turn_sections(strand, drift->linear * inverse->linear, place);
+  }
 }
 
 void PlacedStrands::set_adrift(const Transform& rate, const std::string& place) {
@@ -62,6 +69,33 @@ void PlacedStrands::set_adrift(const Transform& rate, const std::string& place) 
   if (across_.empty()) return;
   across_.resize(2 * count);
   std::ranges::copy(std::span(across_).first(count), std::span(across_).last(count).begin());
+}
+
+void PlacedStrands::turn_sections(const Strand& strand, const Matrix3d& gradient,
+                                  const std::string& place) {
+  for (size_t at = strand.first; at < strand.first + strand.count; ++at) {
+    const size_t start = min(at, strand.first + strand.count - 2);
+    const Vec3d along =
+        normalize_or(to_double(points_[start + 1].position - points_[start].position), {1, 0, 0});
+    Vec3d side = BasisOf<double>::around(along).tangent;
+    if (!across_.empty()) {
+      const Vec3d across = to_double(Octahedral<16>::decode(across_[at]));
+      side = normalize_or(across - along * dot(across, along), side);
+    }
+    const Vec3d other_side = cross(along, side);
+    double roll = dot(other_side, gradient * side);
+    double growth = dot(side, gradient * side);
+    if (across_.empty()) {
+      // A tube stays round, so it takes the mean of two directions across it.
+      roll = (roll - dot(side, gradient * other_side)) / 2;
+      growth = (growth + dot(other_side, gradient * other_side)) / 2;
+    }
+    rolls_[at] = curve_roll_of(roll);
+    CurvePoint& end = points_[source_.point_count() + at];
+    const double radius = max(end.radius + points_[at].radius * growth, 0.0);
+    require_in_range(common_.base, to_double(end.position), radius, place);
+    end.radius = to_float(radius);
+  }
 }
 
 size_t PlacedStrands::point_at(const Strand& strand, int64_t number) {
@@ -120,6 +154,7 @@ UnroundedSegment PlacedStrands::segment(size_t index) const {
   loose.has_after = strand.is_closed || number + 2 < strand.count ? 1 : 0;
   loose.index = number << 8 | span;
   loose.mesh = strand.name;
+  if (!rolls_.empty()) loose.roll = rolls_[start];
   for (const uint32_t key : {0, 1}) {
     const size_t shift = min(span + key, keys_ - 1) * (owners_.size() + strands_.size());
     for (int which = 1 - loose.has_before; which < 3 + loose.has_after; ++which)

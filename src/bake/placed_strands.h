@@ -36,6 +36,9 @@ class PlacedStrands {
   uint64_t name_of(const Strand& strand, uint32_t keys, uint64_t seed) const;
   // Leaves two keys: the first, and where its pace would take it.
   void set_adrift(const Transform& rate, const std::string& place);
+  // Makes the cross-sections roll and grow as the drift takes them. `gradient` gives the difference
+  // in pace between two points from the difference in their places.
+  void turn_sections(const Strand& strand, const Matrix3d& gradient, const std::string& place);
 
   const Strands& source_;
   const uint32_t keys_;
@@ -44,6 +47,7 @@ class PlacedStrands {
   std::array<std::span<const Vec2f>, 2> uvs_;  // Those that the material reads.
   std::vector<CurvePoint> points_;             // About the transform's translation.
   std::vector<uint32_t> across_;
+  std::vector<CurveRoll> rolls_;  // Of the segment that starts at each point, if they drift.
   std::vector<Strand> strands_;
   std::vector<uint32_t> owners_;  // The strand of each segment.
 };

@@ -14,7 +14,7 @@ inline constexpr std::string_view kMaskTag = "FerryMk3";
 inline constexpr std::string_view kImageTag = "FerryIm1";
 
 // What a client and a worker exchange in a bake. Only a client with the same can push a source.
-inline constexpr std::string_view kChunkTag = "FerrySc9";
+inline constexpr std::string_view kChunkTag = "FerryScA";
 inline constexpr std::string_view kPartTag = "FerryPt5";
 
 // What the readers of a source keep, and tell each other.

@@ -35,6 +35,7 @@ void for_each_section(auto& region, auto visit) {
   visit(region.brick_tints);
   visit(region.networks);
   visit(region.program_steps);
+  visit(region.curves.rolls);
 }
 
 void read_sections(SectionReader& reader, RegionView& region) {

@@ -92,6 +92,10 @@ void add_run(std::span<const Entry> entries, RegionDraft::Name name, CurveConten
     const uint32_t offset = (segment.span() - first_key) * run.point_count + place;
     curves.segments.push_back(
         SegmentRef::of(run.first_point + offset, (own_keys - 1) * run.point_count));
+    if (segment.roll != 0) {
+      curves.rolls.resize(curves.points.size());
+      curves.rolls[run.first_point + offset] = segment.roll;
+    }
     for (uint32_t key = 0; key < own_keys; ++key) {
       const uint32_t at = offset + key * run.point_count;
       for (uint32_t which = 0; which < 4; ++which) {
@@ -121,6 +125,7 @@ CurveContents weld(std::span<const LooseSegment* const> segments,
   curves.segments.reserve(entries.size());
   for (const std::span<const Entry> run : in_space_order(runs_in(entries)))
     add_run(run, name(*run[0].segment), curves);
+  if (!curves.rolls.empty()) curves.rolls.resize(curves.points.size());
   return curves;
 }
 
@@ -129,6 +134,7 @@ LooseSegment loosen(const StoredSegment& stored) {
   LooseSegment segment{.style = {run.form, run.spans, run.v_runs_across},
                        .has_before = stored.has_before(),
                        .has_after = stored.has_after(),
+                       .roll = stored.roll(),
                        .index = (run.index + stored.place()) << 8 | stored.span(),
                        .material = run.surface};
   for (const uint32_t key : {0, 1}) {

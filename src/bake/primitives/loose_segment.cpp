@@ -105,6 +105,7 @@ void write_chunk(std::span<const LooseSegment> segments, Numbering<uint64_t>& ma
     return RegionDraft::Name{materials(segment.material), 0};
   });
   CurveContents::for_each_section(curves, [&](const auto& section) { writer.add(section); });
+  writer.add(curves.rolls);
   writer.add(names);
 }
 
@@ -112,6 +113,7 @@ void read_chunk(SectionReader& reader, std::vector<LooseSegment>& segments) {
   CurveView curves;
   CurveView::for_each_section(
       curves, [&]<typename T>(std::span<const T>& section) { section = reader.next<T>(); });
+  curves.rolls = reader.next<CurveRoll>();
   const auto names = reader.next<uint64_t>();
   reader.require(curves.segments.size() <= kMaxChunkItems && names.size() == curves.runs.size(),
                  "it has too many curves");

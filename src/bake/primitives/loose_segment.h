@@ -5,7 +5,7 @@
 #include "bake/numbering.h"
 #include "base/sections.h"
 #include "geometry/bvh_builder.h"
-#include "geometry/curves/segment.h"
+#include "scene/primitives/curve_arrays.h"
 
 // The segments of curves, as the baker sees them. loose_triangle.h says what the functions are for.
 namespace ferry {
@@ -34,8 +34,9 @@ struct LooseSegment {
   std::array<std::array<uint32_t, 2>, 2> across;    // [key][end], as Octahedral<16>
   std::array<std::array<Vec2f, 2>, 2> uvs;          // [set][end]
   Style style;
-  uint16_t has_before;
-  uint16_t has_after;
+  uint8_t has_before;
+  uint8_t has_after;
+  CurveRoll roll;
   uint32_t index;
   uint32_t material;
   uint64_t mesh;  // A hash of its whole curve.

@@ -1,8 +1,16 @@
 #include "scene/primitives/curve_arrays.h"
 
 #include "base/math/packing.h"
+#include "geometry/motion.h"
 
 namespace ferry {
+
+CurveRoll curve_roll_of(double radians) {
+  constexpr double kLargestHalf = 65504;
+  if (!(abs(radians) > 0)) return 0;
+  return _cvtss_sh(to_float(clamp(radians, -kLargestHalf, kLargestHalf)),
+                   _MM_FROUND_TO_NEAREST_INT);
+}
 
 Vec2f StoredSegment::uv(int set, uint32_t end) const {
   const uint32_t count = run_->uv_counts[set];
@@ -32,6 +40,28 @@ CurveSegment StoredSegment::at(float time) const {
   return segment;
 }
 
+// The cross-section goes with the axis, tilts with it, rolls about it, and grows.
+Vec3d StoredSegment::velocity(Vec3d place, double along, float time) const {
+  const CurveSegment early = at(0);
+  const CurveSegment now = at(time);
+  const CurveSegment late = at(1);
+  const auto center = [&](const CurveSegment& then) {
+    return blend(then.points[1], then.points[2], along);
+  };
+  const auto radius = [&](const CurveSegment& then) {
+    return blend(then.radii[1], then.radii[2], along);
+  };
+  const auto axis = [](const CurveSegment& then) { return then.points[2] - then.points[1]; };
+  const Vec3d of_axis = center(late) - center(early);
+  const double size = length(axis(now));
+  if (!(size > 0 && radius(now) > 0)) return of_axis;
+  const Vec3d tangent = axis(now) / size;
+  const Vec3d spin =
+      cross(tangent, axis(late) - axis(early)) / size + tangent * double{_cvtsh_ss(roll())};
+  const Vec3d offset = place - center(now);
+  return of_axis + cross(spin, offset) + offset * ((radius(late) - radius(early)) / radius(now));
+}
+
 void check_curves(const CurveView& curves, size_t surface_count, const SectionReader& reader) {
   size_t points = 0;
   size_t blocks = 0;
@@ -48,6 +78,10 @@ void check_curves(const CurveView& curves, size_t surface_count, const SectionRe
   }
   reader.require(points == curves.points.size() && points <= SegmentRef::kMostPoints,
                  "its curves and their points differ in number");
+  reader.require(curves.rolls.empty() || curves.rolls.size() == points,
+                 "its curves and their points differ in number");
+  for (const CurveRoll roll : curves.rolls)
+    reader.require(std::isfinite(_cvtsh_ss(roll)), "a curve rolls at no finite pace");
   for (const SegmentRef ref : curves.segments) {
     reader.require(ref.point() < points, "a curve's segment is not there");
     const StoredSegment segment(curves, ref.point());

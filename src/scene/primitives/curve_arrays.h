@@ -31,6 +31,11 @@ struct CurveRun {
   std::array<uint8_t, 2> uv_counts;  // None, one for all of a key's points, or one for each.
 };
 
+// How fast a segment turns about its own axis, which its points cannot show, as a half float. It is
+// in radians for each span of time, and it changes nothing but motion vectors.
+using CurveRoll = uint16_t;
+CurveRoll curve_roll_of(double radians);
+
 // The segments that have one number of keys, during one span between those.
 struct TimedCurveTree {
   CurveTree tree;
@@ -42,6 +47,7 @@ template <template <typename> typename Array>
 struct CurveArrays {
   static constexpr uint32_t kPointsInBlock = 16;
 
+  // It leaves out `rolls`, which a region stores after all its older sections.
   static void for_each_section(auto& arrays, auto visit) {
     visit(arrays.runs);
     visit(arrays.run_of_block);
@@ -61,6 +67,8 @@ struct CurveArrays {
   Array<CurveNode> nodes;
   Array<TimedCurveTree> trees;
   Array<BvhNode> top_nodes;  // Their items are the trees.
+  // For each point, the roll of the segment that starts there. It is empty if no segment rolls.
+  Array<CurveRoll> rolls;
 };
 
 using CurveView = CurveArrays<ViewedArray>;
@@ -95,9 +103,14 @@ class StoredSegment {
     return curves_.words[run_->first_word + offset_ + key * stride() + end];
   }
   Vec2f uv(int set, uint32_t end) const;
+  CurveRoll roll() const {
+    return curves_.rolls.empty() ? 0 : curves_.rolls[run_->first_point + offset_];
+  }
 
   // `time` is from zero to one, within its span.
   CurveSegment at(float time) const;
+  // For each span of time. `place` is on its surface then, and `along` its axis from zero to one.
+  Vec3d velocity(Vec3d place, double along, float time) const;
 
  private:
   const CurveView& curves_;

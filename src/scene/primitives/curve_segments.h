@@ -54,12 +54,10 @@ class CurveSegments {
   static Vec3f velocity(const Region& region, const Record& record, const Ray& ray,
                         const RayTraits& traits) {
     const StoredSegment segment(region.curves, record.point);
-    const double along = surface(segment, ray, traits).along;
-    const auto point_at = [&](float time) {
-      const CurveSegment then = segment.at(time);
-      return blend(then.points[1], then.points[2], along);
-    };
-    return to_float(point_at(1) - point_at(0)) * static_cast<float>(segment.run().spans);
+    const uint32_t spans = segment.run().spans;
+    const CurveSurface met = surface(segment, ray, traits);
+    const float time = KeyPair::at(traits.time, spans + 1).weight;
+    return to_float(segment.velocity(met.position, met.along, time)) * static_cast<float>(spans);
   }
   // The segments of a curve have no surface in common.
   static bool owns(const Region&, const Record&, const auto&...) { return true; }

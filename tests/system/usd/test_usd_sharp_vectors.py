@@ -5,7 +5,7 @@ import json
 import numpy
 
 from harness import read_exr
-from test_usd_furnace import STANDARD, curve
+from test_usd_furnace import FORMS, STANDARD, curve
 from usd_front import ONE_FACE, FrontTest, attribute, card, corners, placed
 from usd_stages import BINDS, bound, glowing, material, prim, shader
 
@@ -104,10 +104,10 @@ class SharpVectors(FrontTest):
             numpy.testing.assert_array_equal(full[channel], plain[channel], channel)
         return full
 
-    def assert_vectors_of_a_shutter(self, image, *prims):
+    def assert_vectors_of_a_shutter(self, image, *prims, least=1):
         blurrable = self.picture(self.front(*prims, shutter=(0, 0.5)), spp=4, aovs=["motion"], shutter=0)
         for channel in "motion.X", "motion.Y":
-            self.assertGreater(abs(blurrable[channel]).max(), 1)
+            self.assertGreaterEqual(abs(blurrable[channel]).max(), least)
             self.assertGreater(numpy.isclose(image[channel], blurrable[channel], atol=0.1, rtol=0.05).mean(), 0.97)
 
     def test_all_that_moves(self):
@@ -130,8 +130,28 @@ class SharpVectors(FrontTest):
             abs(self.picture(self.front(*prims, shutter=(0, closes)), aovs=["motion"], shutter=0)["motion.Y"]).max() for closes in (0.5, 0)
         )
         self.assertGreater(expected, 3)
-        with self.known_bug("rolling-curve-has-no-vectors"):
-            self.assertAlmostEqual(found, expected, delta=0.1)
+        self.assertAlmostEqual(found, expected, delta=0.1)
+
+    def test_every_form_of_curve_that_rolls_tumbles_or_swells(self):
+        courses = {
+            "rolls": placed(rotateXYZ={1: (20, 0, 30), 2: (-400, 0, 30)}),
+            "tumbles": placed(rotateXYZ={1: (0, 40, 0), 2: (30, 80, 50)}),
+            "swells": placed(scale={1: ALL, 2: (1.2, 2, 2)}),
+            "is mirrored": placed(scale=(1, -1, 1), rotateXYZ={1: (20, 0, 0), 2: (80, 0, 0)}),
+        }
+        for form in FORMS:
+            for name, course in courses.items():
+                with self.subTest((form, name)):
+                    prims = SET[1], material("wax", STANDARD), prim("Xform", "mover", course, curve(form, points=[(-1.5, 0, 0), (1.5, 0, 0)], width=2))
+                    self.assert_vectors_of_a_shutter(self.assert_unchanged(self.front(*prims)), *prims, least=0)
+
+    def test_a_curve_that_swells_by_its_widths(self):
+        widths = 'float[] widths = [1] (interpolation = "constant")'
+        tube = curve("tube", points=[(-1, 0, 0), (1, 0, 0)]).replace(widths, widths + "\nfloat[] widths.timeSamples = {1: [1], 2: [2]}")
+        scaled = prim("Xform", "mover", placed(scale={1: ALL, 2: (1, 2, 2)}), curve("tube", points=[(-1, 0, 0), (1, 0, 0)]))
+        found, expected = (self.picture(self.front(material("wax", STANDARD), one), aovs=["motion"])["motion.Y"] for one in (tube, scaled))
+        self.assertGreater(abs(expected).max(), 3)
+        numpy.testing.assert_allclose(found, expected, atol=0.1)
 
     def test_what_has_no_size_yet(self):
         self.assert_unchanged(self.front(*SET, *in_a_grid(list(OF_NO_SIZE.values()))))
