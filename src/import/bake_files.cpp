@@ -202,6 +202,7 @@ double SourceFiles::glow_at(const fs::path& file, double frame) const try {
 void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings, bool is_draft) const {
   scene.allowed = warnings_.unsupported_counts();
   shots_.at(0).roster.add_to(scene);
+  scene.nests_glass = shots_[0].nests_glass;
   for (size_t i = 0; i < files_.size(); ++i) {
     ImportedShot imported = shots_.at(i);
     // Whether a file gets the default lights must not depend on which of its glows are on just now.

@@ -51,6 +51,7 @@ struct ImportedShot {
   // The most that its emitters give at any of the roster's `glow_frames`, as EmissionMeter has it.
   // Importers leave it zero.
   double peak_glow = 0;
+  bool nests_glass = true;  // As in SceneIndex.
 };
 
 // Passes a file's geometry and textures to the sink, on the threads of the calling TBB arena, and

@@ -42,7 +42,9 @@ uint64_t hash_material(const Material& material) {
   const auto& [name, parameters, bindings, maths, extras, network] = material;
   const uint64_t hash = network.hash(hash_of(hash_record(parameters), hash_records(bindings)));
   if (maths.empty() && extras == SurfaceExtras{}) return hash;
-  const size_t size = extras.is_strip != 0 ? sizeof(extras) : offsetof(SurfaceExtras, is_strip);
+  size_t size = offsetof(SurfaceExtras, is_strip);
+  if (extras.is_strip != 0) size = offsetof(SurfaceExtras, glass_priority);
+  if (extras.glass_priority != 0) size = sizeof(extras);
   return hash_of(hash, hash_records(maths),
                  hash_bytes(bytes_of(std::span(&extras, 1)).first(size)));
 }

@@ -90,6 +90,7 @@ struct Frame {
   Credit credit{shot};
   bool has_fine_rays = grid.is_wide();
   bool has_media = media.dim();
+  bool nests_glass = shot.nested_glass.value_or(scene->nests_glass());
   // Whether any of the scene's primitives reads RayTraits.
   bool has_ray_traits = scene->has_motion() || scene->counts().bricks > 0;
   // If not, no path has any `counted_lights`.

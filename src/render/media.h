@@ -33,8 +33,8 @@ class Media {
   // For a ray that starts within `solids`, and leaves none of those that are among `blockers`. The
   // others take nothing from it. That holds for a shadow ray that reaches its light, so its whole
   // attenuation is known when it is made.
-  Passage along(const Ray& ray, float distance, SolidStack solids, LinkSet blockers) const {
-    if (const Medium medium = objects_.medium_within(solids, blockers); medium != 0)
+  Passage along(const Ray& ray, float distance, const SolidStack& solids, LinkSet blockers) const {
+    if (const Medium medium = objects_.solids().medium_within(solids, blockers); medium != 0)
       return {.unabsorbed = materials_.transmittance(medium, distance)};
     if (!scatter() || !objects_.fog_blocks(blockers)) return {};
     return {.unscattered = fog_.transmittance(ray, distance)};

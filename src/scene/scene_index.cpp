@@ -128,6 +128,7 @@ void read_sections(SectionReader& reader, SceneIndex::Sections& index) {
   reader.read_optional(index.has_motion);
   reader.read_optional(index.light_motions);
   reader.read_optional(index.lasting_hull);
+  reader.read_optional(index.nests_glass);
   reader.require_end();
 }
 
@@ -162,6 +163,7 @@ Bytes encode_index(SceneDescription scene) {
   writer.add_optional(bytes_of(scene.light_motions));
   if (scene.lasting_hull == whole.hull) scene.lasting_hull.clear();
   writer.add_optional(bytes_of(scene.lasting_hull));
+  writer.add_optional(Bytes(scene.nests_glass ? 1 : 0, 1));
   return std::move(writer).finish();
 }
 

@@ -27,6 +27,7 @@ struct SceneDescription {
   // If it has motion: the bounds of the world as the shutter opens, but for meshes that another
   // process read. They are not stored.
   Box opening_bounds;
+  bool nests_glass = false;  // As in SceneIndex.
 };
 
 // Builds the map. A scene's id is the id of this blob.
@@ -67,6 +68,7 @@ class SceneIndex {
     std::span<const uint8_t> has_motion;  // One byte if so, and else none.
     std::span<const RowMotion> light_motions;
     std::span<const Vec3d> lasting_hull;
+    std::span<const uint8_t> nests_glass;  // One byte if so, and else none.
   };
 
   SceneIndex(Bytes blob, const std::string& name);
@@ -93,6 +95,9 @@ class SceneIndex {
   std::span<const RowMotion> light_motions() const { return stored_.light_motions; }
   // If not, no hit depends on a ray's time.
   bool has_motion() const { return !stored_.has_motion.empty(); }
+  // Whether its source gives each solid of glass an index of its own. If not, a material's `ior` is
+  // the ratio of the indices on the two sides of its surface.
+  bool nests_glass() const { return !stored_.nests_glass.empty(); }
   std::span<const NamedShot> shots() const { return stored_.shots; }
   const SceneNames& names() const { return stored_.names; }
   std::string_view allowed() const { return {stored_.allowed.data(), stored_.allowed.size()}; }

@@ -136,7 +136,8 @@ void mutate_first_ray(Bytes& input, Random& random) {
     ShadowRay ray;
     Cursor cursor = RayRecord::read(reader, ray, carried);
     damage_one(random, ray.ray, ray.states, ray.distance, ray.label.group, ray.label.blockers,
-               ray.step, ray.cut_threads, cursor.site, cursor.clear, cursor.own_instance);
+               ray.label.within, ray.step, ray.cut_threads, cursor.site, cursor.clear,
+               cursor.own_instance);
     RayRecord::write(changed, ray, cursor, {nullptr, carried.errands_of(cursor)});
   } else {
     PathRay ray;
@@ -149,10 +150,10 @@ void mutate_first_ray(Bytes& input, Random& random) {
                ray.receiver_normal, ray.ray, ray.bounce, ray.panes, ray.charged_panes, ray.role,
                ray.lobe, ray.unlinked, ray.states, ray.solids, counted.glass_count,
                counted.first_glass, counted.more_glass, ray.behind, ray.retrace.distance,
-               ray.retrace.label.group, ray.retrace.label.blockers, ray.specular_share, ray.walks,
-               ray.fibres, ray.collisions, ray.crossings, ray.walk, ray.walk.step, hit.kind,
-               hit.primitive_kind, hit.primitive, hit.distance, hit.placement, cursor.site,
-               cursor.clear, cursor.own_instance);
+               ray.retrace.label.group, ray.retrace.label.blockers, ray.retrace.label.within,
+               ray.specular_share, ray.walks, ray.fibres, ray.collisions, ray.crossings, ray.walk,
+               ray.walk.step, hit.kind, hit.primitive_kind, hit.primitive, hit.distance,
+               hit.placement, cursor.site, cursor.clear, cursor.own_instance);
     if (random.below(8) == 0) cursor.site = kNoSite;
     RayRecord::write(changed, ray, hit, cursor, {instance, carried.errands_of(cursor)});
   }

@@ -193,6 +193,11 @@ class RandomScene:
         values |= {"radius": self.size * self.one_of(1e-9, 0.02, 0.3, 20), "anisotropy": self.one_of(0, 0, -1, 0.8)}
         return {"name": self.one_of("*", *self.names)} | {f"subsurface_{key}": value for key, value in values.items()}
 
+    def solid(self):
+        values = {"ior": self.one_of(1, 1.33, 1.5), "glass_priority": self.one_of(-1000, -1, 0, 1, 2)}
+        values |= self.some_of(0.8, transmission_weight=1, thin_walled=False, metalness=0)
+        return {"name": self.one_of("*", *self.names)} | values
+
     def view(self):
         view = camera(self.one_of((0, 0, 6), (4, 3, 4), (0.3, 0.2, 1)), (0, -0.5, 0), where=self.where)
         return view | self.some_of(
@@ -253,4 +258,6 @@ class RandomScene:
             shot["lights"] += [next(lamps) | {"illuminates": self.patterns(), "shadowed_by": self.patterns()} for _ in range(30)]
         if self.chance(0.25):
             shot["materials"].append(self.subsurface())
-        return shot
+        if self.chance(0.3):
+            shot["materials"] += [self.solid() for _ in range(4)]
+        return shot | self.some_of(0.1, nested_glass=False)

@@ -65,7 +65,13 @@ class RandomStage(RandomScene):
         return super().subsurface() | {"name": "*"}  # A stage's names are of objects, not of materials.
 
     def override(self):
-        change = super().override() | self.some_of(0.2, hair=self.chance(0.7), hair_melanin=self.share())
+        return self.for_material(super().override() | self.some_of(0.2, hair=self.chance(0.7), hair_melanin=self.share()))
+
+    def solid(self):
+        return self.for_material(super().solid())
+
+    @staticmethod
+    def for_material(change):
         return change | {"name": change["name"] if change["name"] == "*" else change["name"].replace("*", "/look")}
 
     def light(self):

@@ -438,6 +438,7 @@ ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, War
   ImportedShot imported =
       pbrt::Interpreter(context, files, definitions, &builders).run(path).to_shot(context);
   imported.shot.lights = builders.world.finish();
+  imported.nests_glass = false;  // An `eta` is the ratio at its surface.
   files.require_unchanged();
   return imported;
 }

@@ -139,7 +139,8 @@ std::shared_ptr<const SceneIndex> bake_probe(const ProbeScene& scene, bool is_wi
                                                     .grid = grid,
                                                     .light_anchors = std::move(anchors),
                                                     .has_motion = true,
-                                                    .light_motions = std::move(light_motions)}),
+                                                    .light_motions = std::move(light_motions),
+                                                    .nests_glass = true}),
                                       "the probe's scene");
 }
 

@@ -71,7 +71,7 @@ Material patchwork() {
                      .subsurface_anisotropy = 0.5f}};
   for_each_parameter([&]<typename Row>(const Row& parameter) {
     if (!Row::kIsFlag && parameter.rules.target >= TextureTarget::kOfFirstRow &&
-        !parameter.name.starts_with("hair"))
+        !parameter.rules.is_uniform && !parameter.name.starts_with("hair"))
       material.bindings.push_back(bind(kData, parameter.rules.target, parameter.row % 4));
   });
   return material;
@@ -128,7 +128,9 @@ std::vector<Material> probe_materials() {
       {"glass", {.roughness = 0, .specular_weight = 1, .transmission_weight = 1}},
       {"frosted",
        {.roughness = 0.3f, .specular_weight = 1, .ior = 1.33f, .transmission_weight = 1},
-       {bind(kData, kTransmissionWeight)}},
+       {bind(kData, kTransmissionWeight)},
+       {},
+       {.glass_priority = -1}},
       {"sheet", {.roughness = 0.2f, .transmission_weight = 1, .thin_walled = 1}},
       {"pane", {.roughness = 0, .transmission_weight = 1, .thin_walled = 1, .emission = kTeal}},
       {"leaf",
@@ -260,6 +262,10 @@ std::vector<Mesh> ProbeScene::meshes() const {
   const size_t glass = std::ranges::find(materials, "glass", &Material::name) - materials.begin();
   all.push_back(stone(materials.size() + 1, materials[glass],
                       place_of(glass) * Transform::scale({0.6, 0.6, 0.6})));
+  // A frosted stone juts out of the glass, which outranks it.
+  all.push_back(stone(materials.size() + 7,
+                      *std::ranges::find(materials, "frosted", &Material::name),
+                      place_of(glass) * Transform::translate({0.4, 0.3, 0.2})));
   const size_t ember = std::ranges::find(materials, "ember", &Material::name) - materials.begin();
   all.push_back(stone(materials.size() + 2, materials[ember], place_of(ember)));
   // One more ember is in a shell, which is nearer to it than the camera's shadow rays could tell.

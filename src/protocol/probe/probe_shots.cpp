@@ -256,6 +256,18 @@ Shot along_edges(Shot shot) {
   return shot;
 }
 
+// A close view of the stones of glass that overlap. In one of two, the frosted stone wins.
+Shot overlapping(Shot shot, bool is_nested) {
+  shot.camera = {.position = {4.2, 3, -2.4},
+                 .look_at = {4.2, 0, -2.4},
+                 .up = {0, 0, 1},
+                 .orthographic_height = 1.2};
+  shot.width = shot.height = 6;
+  shot.nested_glass = is_nested;
+  if (is_nested) shot.materials = {{"frosted", {{"glass_priority", 1.0f}}}};
+  return shot;
+}
+
 }  // namespace
 
 std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_profile) {
@@ -299,6 +311,8 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
           partly_seen(coarse),
           along_edges(lens),
           beamed(coarse, sky, ies_profile),
+          overlapping(lens, true),
+          overlapping(lens, false),
           misty(pinhole)};
 }
 

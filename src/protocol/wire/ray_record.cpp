@@ -119,9 +119,7 @@ struct PathRecord {
 
     part.when(path.retrace.label.is_indirect);
     part.if_set(path.retrace.label.blockers);
-    part.if_set(path.solids);
-    part.check("a ray is in no medium that the shot has",
-               [&](const Frame& frame) { return frame.objects.has_solids(path.solids); });
+    describe_solids<0, 1>(part);
     part.if_set(path.unlinked);
     part.if_set(path.lobe);
     part.check("a ray is of no known kind", [&] { return path.lobe < Sight::kCount; });
@@ -149,6 +147,9 @@ struct PathRecord {
     part.if_set(path.crossings);
     part.when(path.leaves_fibre);
     part.if_set(path.states.others);
+    part.if_set(path.retrace.label.within);
+    describe_solids<1, 3>(part);
+    describe_solids<3, SolidStack::kCapacity>(part);
 
     part.check_whole("a ray has crossed too many panes", [&] {
       return path.crossings <= kMostCrossings &&
@@ -159,6 +160,18 @@ struct PathRecord {
     part.check_whole("a ray has left no object that the shot has", [&](const Frame& frame) {
       return frame.objects.has_classes(path.unlinked, path.counted_lights);
     });
+  }
+
+  // The entries of its stack of solids from `kFirst` to before `kEnd`.
+  template <size_t kFirst, size_t kEnd>
+  constexpr void describe_solids(auto& part) {
+    auto& solids = path.solids.solids;
+    [&]<size_t... kPlace>(std::index_sequence<kPlace...>) {
+      part.when(!solids[kFirst].is_air(), solids[kFirst + kPlace]...);
+    }
+    (std::make_index_sequence<kEnd - kFirst>());
+    part.check("a ray is in no medium that the shot has",
+               [&](const Frame& frame) { return frame.objects.solids().is_possible(path.solids); });
   }
 
   Progress search;
@@ -197,6 +210,7 @@ struct ShadowRecord {
     part.if_set(shadow.cut_threads);
     part.when(shadow.leaves_fibre);
     part.if_set(shadow.states.others);
+    part.if_set(shadow.label.within);
   }
 
   Progress search;

@@ -160,12 +160,19 @@ struct Reader {
   bool is_there = true;  // Whether the latest part was.
 };
 
-// Hashes every field, whether or not it would be sent. Each word has a multiplier of its own, and
-// the products are added up in full, so that no step waits for the last.
+// Hashes every field, whether or not it would be sent, except in a large part. Each word has a
+// multiplier of its own, and the products are added up in full, so that no step waits for the last.
 struct Hasher : Unchecking {
+  static constexpr size_t kMostBytesAlways = 64;
+
   void always(auto&&... fields) { (add<kSizeOfAll<decltype(fields)>>(address_of(fields)), ...); }
   void if_set(auto&&... fields) { always(fields...); }
-  void when(bool condition, auto&&... fields) { always(condition, fields...); }
+  void when(bool condition, auto&&... fields) {
+    constexpr size_t kBytes = kSizeOfAll<decltype(fields)...>;
+    const uint64_t end = count + 1 + kBytes;
+    if (kBytes <= kMostBytesAlways || condition) always(condition, fields...);
+    count = end;
+  }
 
   template <size_t kBytes>
   void add(const char* bytes) {

@@ -17,6 +17,7 @@ struct Query {
   const ObjectFilter* filter;  // Null if every object counts.
   const RayTraits* traits;
   uint16_t salt;
+  GlassPriority within;  // As in LightLabel. A ray that has one has a filter.
   Goal goal;
 };
 
@@ -111,6 +112,10 @@ Verdict accept(const Query& query, const TriangleRay& object_ray, const Whereabo
   const RegionSurface& surface = region.surfaces[Kind::records(region)[primitive].surface];
   if (query.filter != nullptr &&
       query.filter->ignores(region.object_of(surface, where.instance_object))) {
+    return Verdict::kPass;
+  }
+  if (query.within != kNoGlassPriority &&
+      query.filter->rules->solids().is_outranked(region, surface, query.within)) {
     return Verdict::kPass;
   }
   if (surface.cut_out != RegionSurface::kOpaque &&

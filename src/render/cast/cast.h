@@ -22,16 +22,16 @@ struct Cast {
   // These two also pass through the objects that the frame's shot hides from such a ray.
   static Cast of_path(const Frame& frame, const PathRay& path, const Hit& so_far,
                       Cursor cursor = {}) {
-    Cast cast{path.ray, so_far,
-              cursor,   Goal::kClosestHit,
-              false,    frame.salt_of(path.key.sample),
-              nullptr,  traits_of(frame, path)};
+    Cast cast{path.ray,          so_far,  cursor,
+              Goal::kClosestHit, false,   frame.salt_of(path.key.sample),
+              kNoGlassPriority,  nullptr, traits_of(frame, path)};
     if (path.role == PathRay::Role::kPath) {
       cast.filter = frame.objects.sight_filter(path.sight(), path.may_fork());
     } else if (path.role == PathRay::Role::kWalk) {
       cast.hit.distance = min(cast.hit.distance, path.walk.reach());
     } else {
-      cast.filter = frame.objects.shadow_filter(path.retrace.label.blockers);
+      cast.within = path.retrace.label.within;
+      cast.filter = frame.objects.shadow_filter(path.retrace.label.blockers, cast.within);
     }
     return cast;
   }
@@ -42,11 +42,12 @@ struct Cast {
             Goal::kAnyHit,
             true,
             frame.salt_of(shadow.key.sample),
-            frame.objects.shadow_filter(shadow.label.blockers),
+            shadow.label.within,
+            frame.objects.shadow_filter(shadow.label.blockers, shadow.label.within),
             traits_of(frame, shadow)};
   }
 
-  Query query() const { return {&ray, filter, &traits, salt, goal}; }
+  Query query() const { return {&ray, filter, &traits, salt, within, goal}; }
 
   Ray ray;
   Hit hit;
@@ -56,7 +57,8 @@ struct Cast {
   Goal goal;
   bool needs_every_id = true;  // Shading reads the id of a final hit only if that may emit.
   uint16_t salt = 0;
-  const ObjectFilter* filter = nullptr;  // Null if every object counts.
+  GlassPriority within = kNoGlassPriority;  // As in Query.
+  const ObjectFilter* filter = nullptr;     // Null if every object counts.
   RayTraits traits{};
 };
 

@@ -152,13 +152,7 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
         traits.is_seen(Sight::kTranslucency) != traits.is_seen(Sight::kRefraction);
   });
 
-  const size_t solids = forgotten_medium() * blockers_.class_count();
-  if (materials.absorbs() && solids > std::numeric_limits<Solid>::max()) {
-    throw BadInput(
-        "the shot has too many materials with a \"transmission_color\" for so many lists of "
-        "\"shadowed_by\"");
-  }
-  if (materials.absorbs()) stack_base_ = static_cast<uint32_t>(solids + 1);
+  solids_.count_kinds();
   make_filters();
 }
 
@@ -240,64 +234,6 @@ bool ObjectRules::fog_blocks(LinkSet blockers) const {
 AreaLightVisibility ObjectRules::visibility_of_shot_light(NameKey object) const {
   const Traits& traits = traits_of(object != 0 ? object : name_key(kNameOfShotLights));
   return {traits.is_hidden, !traits.is_seen(Sight::kCamera)};
-}
-
-Solid ObjectRules::solid_of(Medium medium, NameKey object) const {
-  if (medium == 0 || !materials_.absorbs()) return 0;
-  return solid_of_kind(medium, unblocked(object));
-}
-
-size_t ObjectRules::forgotten_medium() const { return materials_.medium_count() + 1; }
-
-bool ObjectRules::solid_blocks(Solid solid, LinkSet blockers) const {
-  return !blockers_.lacking(kind_of(solid)).has(blockers);
-}
-
-Medium ObjectRules::medium_within(SolidStack solids, LinkSet blockers) const {
-  for (; !solids.empty(); solids = solids.without_innermost(stack_base_)) {
-    const Solid solid = solids.innermost(stack_base_);
-    if (!solid_blocks(solid, blockers)) continue;
-    if (medium_of(solid) == forgotten_medium()) {
-      throw UnfitRay(
-          "solids of glass lie deeper in one another than a ray can remember; lower \"bounces\", "
-          "or give fewer materials a \"transmission_color\"");
-    }
-    return medium_of(solid);
-  }
-  return 0;
-}
-
-bool ObjectRules::has_solids(SolidStack solids) const {
-  if (!materials_.absorbs()) return solids.empty();
-  while (solids.innermost(stack_base_) != 0) solids = solids.without_innermost(stack_base_);
-  return solids.empty();
-}
-
-SolidStack ObjectRules::beyond(SolidStack solids, Solid solid, bool from_outside) const {
-  return from_outside ? enter(solids, solid) : leave(solids, medium_of(solid));
-}
-
-SolidStack ObjectRules::enter(SolidStack solids, Solid solid) const {
-  if (solids.empty() && medium_of(solid) == kClearMedium) return solids;
-  const std::optional<SolidStack> deeper = solids.with(solid, stack_base_);
-  return deeper ? *deeper : enter(forget_outermost(solids), solid);
-}
-
-// The two outermost become one of the forgotten medium. It blocks every light, unless they are of
-// one kind.
-SolidStack ObjectRules::forget_outermost(SolidStack solids) const {
-  const SolidStack outer = solids.without_innermost(stack_base_);
-  const Solid inner = solids.innermost(stack_base_);
-  if (!outer.without_innermost(stack_base_).empty()) return enter(forget_outermost(outer), inner);
-  const bool are_alike = kind_of(inner) == kind_of(outer.innermost(stack_base_));
-  return enter({}, solid_of_kind(forgotten_medium(), are_alike ? kind_of(inner) : 0));
-}
-
-SolidStack ObjectRules::leave(SolidStack solids, Medium medium) const {
-  if (solids.empty()) return solids;
-  const Solid innermost = solids.innermost(stack_base_);
-  const SolidStack outer = solids.without_innermost(stack_base_);
-  return medium_of(innermost) == medium ? outer : enter(leave(outer, medium), innermost);
 }
 
 bool ObjectRules::blocks(NameKey object, LinkSet blockers) const {

@@ -3,8 +3,8 @@
 #include <deque>
 #include <unordered_map>
 
+#include "render/cast/solid_rules.h"
 #include "render/path/sight.h"
-#include "render/path/solid_stack.h"
 #include "scene/scene_names.h"
 #include "shading/lights/light_controls.h"
 #include "shading/material/material_overrides.h"
@@ -50,6 +50,11 @@ class ObjectRules {
   const ObjectFilter* shadow_filter(LinkSet blockers) const {
     return shadow_filters_[min<size_t>(blockers, blockers_.set_count())];
   }
+  // A shadow ray within a solid always has a filter, since it passes the glass that is outranked.
+  const ObjectFilter* shadow_filter(LinkSet blockers, GlassPriority within) const {
+    const ObjectFilter* filter = shadow_filter(blockers);
+    return filter == nullptr && within != kNoGlassPriority ? &plain_filter_ : filter;
+  }
 
   // Whether the shapes of the shot's area lights are among a set of blockers, and whether its fog
   // is.
@@ -59,18 +64,7 @@ class ObjectRules {
   // Of one that lies on this object, or with zero on none.
   AreaLightVisibility visibility_of_shot_light(NameKey object) const;
 
-  // Zero for the air, and for every solid of a shot in which nothing absorbs.
-  Solid solid_of(Medium medium, NameKey object) const;
-  Medium medium_of(Solid solid) const { return (solid - 1) / blockers_.class_count() + 1; }
-  // The medium of the innermost solid that is among a set of blockers, or zero if none is.
-  // Throws UnfitRay if that may be one which the stack has forgotten.
-  Medium medium_within(SolidStack solids, LinkSet blockers = kEveryObject) const;
-  // False only for a damaged ray.
-  bool has_solids(SolidStack solids) const;
-  // Where a ray is once it has gone through a solid's surface. It leaves the last solid of that
-  // medium that it entered. So ice may float in a drink, and the drink may overlap its glass.
-  // A full stack forgets its outermost, which glass that is not closed may never need again.
-  SolidStack beyond(SolidStack solids, Solid solid, bool from_outside) const;
+  const SolidRules& solids() const { return solids_; }
 
   bool has_holdouts() const { return has_holdouts_; }
   bool is_holdout(NameKey object) const { return traits_of(object).is_holdout; }
@@ -123,16 +117,6 @@ class ObjectRules {
     const auto found = by_name_.find(object);
     return found == by_name_.end() ? of_the_rest_ : found->second;
   }
-  bool solid_blocks(Solid solid, LinkSet blockers) const;
-  SolidStack enter(SolidStack solids, Solid solid) const;
-  SolidStack forget_outermost(SolidStack solids) const;
-  size_t forgotten_medium() const;  // It follows the last that the shot has.
-  // A kind is a class among the sets of blockers.
-  size_t kind_of(Solid solid) const { return (solid - 1) % blockers_.class_count(); }
-  Solid solid_of_kind(size_t medium, size_t kind) const {
-    return static_cast<Solid>((medium - 1) * blockers_.class_count() + kind + 1);
-  }
-  SolidStack leave(SolidStack solids, Medium medium) const;
   bool blocks(NameKey object, LinkSet blockers) const;
   bool are_counted(LinkSet blockers, const CountedLights& counted) const;
   void make_filters();
@@ -141,13 +125,14 @@ class ObjectRules {
   std::shared_ptr<const LinkTable> receivers_;
   LinkTable blockers_;
   LinkClass shadowless_ = 0;  // The class that every set of blockers lacks, even set zero.
-  uint32_t stack_base_ = 2;   // See SolidStack.
+  SolidRules solids_{materials_, blockers_};
   Traits of_the_rest_;
   std::unordered_map<NameKey, Traits> by_name_;
   std::deque<ObjectFilter> filters_;
   std::array<std::array<const ObjectFilter*, static_cast<size_t>(Sight::kCount)>, 2>
       sight_filters_{};
   std::vector<const ObjectFilter*> shadow_filters_;
+  const ObjectFilter plain_filter_{this, nullptr, {}, kEveryObject};
   bool has_holdouts_ = false;
   bool has_forks_ = false;
   bool tells_lobes_apart_ = false;

@@ -66,6 +66,8 @@ struct LightLabel {
   bool is_indirect = false;       // It will have scattered twice or more on its way to the camera.
   LinkSet blockers = 0;           // The objects that can block it.
   bool has_small_credit = false;  // See Credit.
+  // The priority of the solid in which the ray starts. It passes solid glass of a lower one.
+  GlassPriority within = kNoGlassPriority;
 };
 
 // A ray that is cast for its nearest hit, and shaded there.
@@ -103,7 +105,6 @@ struct PathRay {
   Sight lobe = Sight::kDiffuse;  // What scattered it, if the shot hides objects from some lobes.
   LinkClass unlinked = 0;        // That of the object that it left, among the sets of receivers.
   PathStates states;
-  SolidStack solids;  // Those that it is inside.
   CountedLights counted_lights;
   // How far behind its origin it last scattered, if `Frame::needs_last_vertex`. Or else
   // how far behind it left the camera.
@@ -118,6 +119,7 @@ struct PathRay {
   uint16_t collisions = 0;
   uint16_t crossings = 0;     // The collisions that it went straight through. They are no vertices.
   bool leaves_fibre = false;  // As in RayTraits.
+  SolidStack solids;          // Those that it is inside.
   WalkState walk;
 
   // What it is to a light.

@@ -1,42 +1,55 @@
 #pragma once
 
 #include <array>
-#include <bit>
+#include <cstddef>
 #include <cstdint>
-#include <optional>
+
+#include "shading/material/glass_priority.h"
 
 namespace ferry {
 
-// A solid of glass, by what its inside does to light and by which lights it shades. ObjectRules
-// numbers them from one.
-using Solid = uint16_t;
+// What a ray must know of a solid of glass for as long as it is inside. It is all zero for the air.
+struct Solid {
+  // The index of refraction is stored in these steps, so that 1 and 1.5 are exact.
+  static constexpr float kStepsOfIndex = 4096;
+  // The solid's surface states the ratio of two indices, so the solid has no index of its own.
+  static constexpr uint16_t kNoIndex = 0;
+  // This entry stands for all the solids that a full stack has forgotten.
+  static constexpr uint16_t kForgotten = 1;
+  static constexpr uint16_t kMostRepeats = 31;
 
-// The solids that a ray is inside. The outermost always absorbs, so the stack is empty in the air
-// and in clear glass.
-//
-// They are the digits of one number, and the innermost is the lowest. Its `base` is more than any
-// solid of the shot. So it holds 32 if the shot has two kinds of solid, and never under four.
-class SolidStack {
- public:
-  SolidStack() = default;
-
-  bool empty() const { return number() == 0; }
-  Solid innermost(uint32_t base) const { return static_cast<Solid>(number() % base); }
-  SolidStack without_innermost(uint32_t base) const { return SolidStack(number() / base); }
-
-  // Returns nothing if the stack is full.
-  std::optional<SolidStack> with(Solid innermost, uint32_t base) const {
-    if (number() > (~uint64_t{0} - innermost) / base) return std::nullopt;
-    return SolidStack(number() * base + innermost);
+  constexpr bool is_air() const { return kind == 0; }
+  float ior() const { return index == kNoIndex ? 1 : static_cast<float>(index) / kStepsOfIndex; }
+  bool is_like(const Solid& other) const {
+    return kind == other.kind && index == other.index && priority == other.priority;
   }
 
- private:
-  using Quarters = std::array<uint16_t, 4>;
+  uint16_t kind = 0;  // SolidRules numbers these by what they absorb, and which lights they shade.
+  uint16_t index = kNoIndex;
+  GlassPriority priority : 11 = kNoGlassPriority;
+  uint16_t repeats : 5 = 0;  // How many more solids like this one the ray has entered since.
+};
+static_assert(sizeof(Solid) == 6 && glass_priority_of(kMostGlassPriority) < 1 << 11);
 
-  explicit SolidStack(uint64_t number) : quarters_(std::bit_cast<Quarters>(number)) {}
-  uint64_t number() const { return std::bit_cast<uint64_t>(quarters_); }
+// The solids that a ray is inside, in order of priority and then of entry. So the last of them is
+// the one that fills the place. Air follows it. Only SolidRules changes a stack.
+struct SolidStack {
+  static constexpr size_t kCapacity = 17;
 
-  Quarters quarters_{};
+  bool empty() const { return solids[0].is_air(); }
+  // Whether a ray that meets the surface of `solid` has the air on one side of that, and no other
+  // solid on either. Most glass is met so.
+  bool is_alone(Solid solid, bool from_outside) const {
+    if (from_outside) return empty();
+    return solids[0].is_like(solid) && solids[0].repeats == 0 && solids[1].is_air();
+  }
+  size_t size() const {
+    size_t count = 0;
+    while (count < kCapacity && !solids[count].is_air()) ++count;
+    return count;
+  }
+
+  std::array<Solid, kCapacity> solids{};
 };
 
 }  // namespace ferry

@@ -30,8 +30,8 @@ struct Details {
   };
 
   NameKey object = 0;
-  uint32_t flags = 0;
-  uint32_t solid = 0;
+  uint16_t flags = 0;
+  Solid solid{};
   float retreat = 0;
   Vec3f coat_normal{};
   Vec2f motion{};
@@ -88,8 +88,8 @@ const uint8_t* get_changes(Record& record, const uint8_t* next) {
 
 Details details_of(const KeptSurfaces::Eight& from, int lane) {
   const TexturedSurfaces& surfaces = from.surfaces;
-  Details details{.solid = surfaces.solids[lane], .retreat = from.point.retreat[lane]};
-  const auto flag = [&](uint32_t bit, bool is_so) { details.flags |= is_so ? bit : 0U; };
+  Details details{.solid = surfaces.solids.inside[lane], .retreat = from.point.retreat[lane]};
+  const auto flag = [&](uint16_t bit, bool is_so) { details.flags |= is_so ? bit : 0; };
   flag(Details::kThin, from.point.is_thin);
   flag(Details::kBumped, surfaces.bumped[lane]);
   flag(Details::kSmoothlyCoated, surfaces.smoothly_coated[lane]);
@@ -157,8 +157,9 @@ PerLane<Vec2f> KeptSurfaces::restore(const PerLane<const uint8_t*>& kept, Eight&
     rest[lane] = get_changes(details[lane], kept[lane] + sizeof(Place));
     rest[lane] = get_changes(surfaces.parameters[lane], rest[lane]);
   }
+  surfaces.solids = {};
   for (int lane = 0; lane < kLaneCount; ++lane) {
-    surfaces.solids[lane] = static_cast<Solid>(details[lane].solid);
+    surfaces.solids.inside[lane] = details[lane].solid;
     to.objects[lane] = details[lane].object;
     motions[lane] = details[lane].motion;
   }

@@ -24,7 +24,8 @@ MediumScattering::MediumScattering(const Frame& frame, const Packet& packet, Mas
       unlinked_(frame.media.unlinked_from_air()),
       scattered_(packet.throughput * widen(frame.colors(frame.media.air().albedo()))) {
   for (const int lane : lanes&& packet.has_bounces_left) {
-    if (packet.paths[lane]->solids.empty())
+    if (frame.objects.solids().medium_within(packet.paths[lane]->solids,
+                                             ObjectRules::kEveryObject) == 0)
       opacity_[lane] = opacity_of(profile(lane).depth_at(packet.distance[lane]));
   }
   lanes_ = gather([&](int lane) { return opacity_[lane] > 0x1p-40; });
@@ -72,7 +73,7 @@ Mask MediumScattering::sample_lights(Texturing& texturing) const {
         .distance = light.distance[lane],
         .light = in_lane(scattered_, lane) * frame_.colors(radiance) * to_float(factor)};
     packet_.result(lane).shadows.push_back(shadow);
-    if (!finish_shadow(frame_, {}, {origins[lane], radiance}, {texturing, lane},
+    if (!finish_shadow(frame_, path.solids, {origins[lane], radiance}, {texturing, lane},
                        *packet_.landings[lane]))
       lacking |= 1U << lane;
   }
@@ -102,6 +103,7 @@ void MediumScattering::sample_phase() const {
         ShortFloat(path.cone_width.value() + footprint_spread(frame_, path) * to_float(distance));
     next.cone_spread = ShortFloat(path.cone_spread.value() + kSpreadPerRoughness);
     next.unlinked = unlinked_;
+    next.solids = path.solids;
     next.states = frame_.states_after(path, PathEvent::kVolume);
     if (frame_.has_unshaded_lights) next.counted_lights = CountedLights::just_sampled();
     if (frame_.objects.has_forks()) next.lobe = Sight::kMedium;

@@ -15,6 +15,11 @@ inline float footprint_spread(const Frame& frame, const PathRay& path) {
   return from_camera + (path.cone_spread.value() - from_camera) * 0x1p-8f;
 }
 
+// The set of blockers whose solids and fog a path goes through.
+inline LinkSet blockers_of(const PathRay& path) {
+  return path.role == PathRay::Role::kDirect ? 0 : ObjectRules::kEveryObject;
+}
+
 inline WideSampler sampler_of(const Frame& frame, const PerLane<const PathRay*>& paths) {
   return frame.samplers_of([&](int lane) { return paths[lane]->key; });
 }
@@ -104,9 +109,8 @@ struct Packet {
   void cross(const Media& media) {
     PerLane<Media::Passage> passages;
     for (const int lane : live)
-      passages[lane] =
-          media.along(paths[lane]->ray, distance[lane], paths[lane]->solids,
-                      paths[lane]->role == PathRay::Role::kDirect ? 0 : ObjectRules::kEveryObject);
+      passages[lane] = media.along(paths[lane]->ray, distance[lane], paths[lane]->solids,
+                                   blockers_of(*paths[lane]));
     unscattered = gather(passages, &Media::Passage::unscattered);
     throughput *= gather(passages, &Media::Passage::unabsorbed);
     if (any(minor)) dim_by_spent_fog();

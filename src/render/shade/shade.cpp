@@ -3,6 +3,7 @@
 #include "base/system/activity.h"
 #include "render/shade/collisions.h"
 #include "render/shade/motion_vectors.h"
+#include "render/shade/nested_glass.h"
 #include "render/shade/networks.h"
 #include "render/shade/panes.h"
 #include "render/shade/shade_packets.h"
@@ -12,13 +13,6 @@
 
 namespace ferry {
 namespace {
-
-// A pane that lets all light through.
-constexpr SurfaceParameters kNoGlass{.base_color = Rgb::gray(1),
-                                     .roughness = 0,
-                                     .ior = 1,
-                                     .transmission_weight = 1,
-                                     .thin_walled = 1};
 
 WideRgb weighted_emission(const Frame& frame, const Packet& packet, const Emissions& emission) {
   const Floats weight = select(packet.competes(), mis_weight(packet.pdf, emission.pdf), 1);
@@ -47,7 +41,8 @@ void fork(const ObjectRules& rules, const PerLane<NameKey>& objects, Packet& pac
 // Nor can it through a solid that absorbs only from it.
 bool forks_within(const ObjectRules& rules, const PathRay& path) {
   return rules.has_forks() && path.may_fork() &&
-         rules.medium_within(path.solids) != rules.medium_within(path.solids, 0);
+         rules.solids().medium_within(path.solids, ObjectRules::kEveryObject) !=
+             rules.solids().medium_within(path.solids, 0);
 }
 
 void find_strips(Mask lanes, const Surfaces& surfaces, TexturedSurfaces& textured) {
@@ -56,7 +51,6 @@ void find_strips(Mask lanes, const Surfaces& surfaces, TexturedSurfaces& texture
     if (!(surface.transmission_weight > 0) || surface.thin_walled != 0) continue;
     if (!surfaces.is_strip(lane)) continue;
     textured.strips = textured.strips || Mask::of_bits(1U << lane);
-    textured.solids[lane] = 0;
   }
 }
 
@@ -239,11 +233,8 @@ Mask Shader::apply_materials(const Packet& packet, const Surfaces& surfaces,
         lacking || apply_networks(lanes, {frame_, surfaces, packet, cones}, texturing_, surfaces_);
   }
   if (!frame_.materials.empty()) {
-    for (const int lane : packet.live) {
-      const Medium medium =
-          frame_.materials.apply(surfaces.materials[lane]->name, surfaces_.parameters[lane]);
-      surfaces_.solids[lane] = frame_.objects.solid_of(medium, surfaces.objects[lane]);
-    }
+    for (const int lane : packet.live)
+      frame_.materials.apply(surfaces.materials[lane]->name, surfaces_.parameters[lane]);
   }
   if (surfaces.fibres || surfaces.has_extras) find_strips(packet.live, surfaces, surfaces_);
   frame_.colors.convert_reflectances(surfaces_.parameters);
@@ -290,6 +281,7 @@ void Shader::shade_primitives(SurfaceHits& hits) {
   if (const Mask hair = surfaces_.extras ? is_hair(*surfaces_.extras) : false; any(hair))
     packet.make_minor(frame_, hair, VertexKind::kFibre);
   if (frame_.shot.regularize) regularize(frame_, packet, surfaces_);
+  nest_solids(frame_, packet, lacking, surfaces, surfaces_);
 
   const Floats facing = -dot(packet.ray.direction, surfaces.point.normal);
   PerLane<Emission> emissions;

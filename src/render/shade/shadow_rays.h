@@ -26,13 +26,15 @@ inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
 // if nothing lay between. It applies the light's texture and controls, and what the ray travels
 // through. It drops the ray if that is black, or its light casts no shadows. Returns false if a
 // page was lacking.
-[[gnu::always_inline]] inline bool finish_shadow(const Frame& frame, SolidStack solids,
+[[gnu::always_inline]] inline bool finish_shadow(const Frame& frame, const SolidStack& solids,
                                                  SampledLight light, LaneTexturing textures,
                                                  Landing& landing) {
   ShadowRay& shadow = landing.scatter.shadows.back();
   const LightTraits& traits = light.origin.traits;
   shadow.key = landing.path->key;
   shadow.label = {traits.group, landing.path->scatterings() > 0, traits.blockers};
+  if (!solids.empty())
+    shadow.label.within = frame.objects.solids().priority_within(solids, traits.blockers);
   if (frame.film.paths() && !traits.is_of_the_shot) shadow.states.end_in_glow();
   bool has_page = true;
   if (light.origin.texture != nullptr) {

@@ -35,10 +35,7 @@ void find_fibres(const Surfaces& surfaces, TexturedSurfaces& textured) {
   const Fibres fibres = surfaces.fibres.value_or(Fibres{textured.tangent, textured.normal});
   textured.tangent = select(lanes, fibres.tangent, textured.tangent);
   textured.round_normal = fibres.round_normal;
-  for (const int lane : lanes) {
-    textured.parameters[lane].transmission_weight = 0;
-    textured.solids[lane] = 0;
-  }
+  for (const int lane : lanes) textured.parameters[lane].transmission_weight = 0;
 }
 
 void follow_fibres(Mask lanes, const WideVec3& tangent, const WideVec3& wo,

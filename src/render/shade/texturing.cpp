@@ -70,6 +70,7 @@ Mask Texturing::apply(Request request, Mask lanes, const Surfaces& surfaces,
   result.normal = surfaces.smooth_normal;
   result.bulge = surfaces.bulge;
   result.panes = result.strips = result.bumped = result.smoothly_coated = false;
+  result.solids = {};
   result.extras.reset();
   if (surfaces.has_extras) {
     PerLane<SurfaceExtras>& extras = result.extras.emplace();

@@ -27,14 +27,21 @@ class TexelSource {
   virtual void make_room_for(std::vector<TexelRead>& /*reads*/) {}
 };
 
+// What `nest_solids` has found out about those of eight surfaces that are solid glass.
+struct SolidSurfaces {
+  PerLane<Solid> inside{};  // It is the air for any other surface.
+  Floats outer_iors = 1;
+  Mask outranked;
+};
+
 // Eight surfaces after their textures.
 struct TexturedSurfaces {
   PerLane<SurfaceParameters> parameters;
-  WideVec3 normal;          // For shading; outside.
-  Floats bulge;             // As in Surfaces.
-  PerLane<Solid> solids{};  // What lies inside each, or zero.
-  Mask bumped;              // A bump map or a normal map has changed `normal`.
-  Mask smoothly_coated;     // The coat has `coat_normal`, where it would have had `normal`.
+  WideVec3 normal;  // For shading; outside.
+  Floats bulge;     // As in Surfaces.
+  SolidSurfaces solids;
+  Mask bumped;           // A bump map or a normal map has changed `normal`.
+  Mask smoothly_coated;  // The coat has `coat_normal`, where it would have had `normal`.
   WideVec3 coat_normal;
   Mask panes;  // Sheets of glass that were smooth until `regularize` made them rough.
   // Flat curves and ribbons of solid glass. They have no inside, so they scatter as sheets do. But

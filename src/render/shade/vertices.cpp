@@ -313,6 +313,7 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
     });
   }
   uint32_t lacking = 0;
+  std::optional<SolidStack> beyond;
   for (const int lane : lit && !is_black(arriving)) {
     ShadowRay& shadow = packet_.result(lane).shadows.emplace_back();
     copy_lane(rays, lane, shadow.ray);
@@ -329,8 +330,12 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
       origins[lane].traits.casts_shadows = true;
       origins[lane].traits.blockers = ObjectRules::kEveryObject;
     }
-    const SolidStack solids = frame_.has_media ? solids_toward(lane, wi.z[lane]) : SolidStack{};
-    if (!finish_shadow(frame_, solids, {origins[lane], in_lane(light.radiance, lane)},
+    const SolidStack* solids = &packet_.paths[lane]->solids;
+    if (changes_solids(lane, wi.z[lane])) {
+      cross_solid(lane, beyond.emplace(*solids));
+      solids = &*beyond;
+    }
+    if (!finish_shadow(frame_, *solids, {origins[lane], in_lane(light.radiance, lane)},
                        {texturing, lane}, *packet_.landings[lane]))
       lacking |= 1U << lane;
   }
@@ -390,7 +395,9 @@ Mask Vertices::sample_bsdfs(Mask glowing) const {
     next.unlinked = static_cast<LinkClass>(unlinked_[lane]);
     if (states) next.states = (*states)[lane];
     if (frame_.objects.has_forks()) next.lobe = sight_of(is_diffuse[lane], sample.wi.z[lane]);
-    if (frame_.has_media) next.solids = solids_toward(lane, sample.wi.z[lane]);
+    if (const SolidStack& solids = packet_.paths[lane]->solids; !solids.empty())
+      next.solids = solids;
+    if (changes_solids(lane, sample.wi.z[lane])) cross_solid(lane, next.solids);
     if (frame_.has_unshaded_lights)
       next.counted_lights = counted_toward(lane, sample.wi.z[lane], sample.pdf[lane] > 0);
   }
@@ -425,27 +432,31 @@ void Vertices::cross_panes(Mask lanes, Floats weight) const {
 }
 
 // Light sampling saw through the pane, so a path that competed with it goes on doing so, and the
-// pane is no event to either. Nor is a light that a ray goes through.
+// pane is no event to either. Nor is a light that a ray goes through, or glass that is outranked.
 void Vertices::cross_pane(int lane, Throughput throughput, bool is_charged) const {
   const PathRay& path = *packet_.paths[lane];
   if (!path.has_room_to_count()) return;
   const Ray ray = in_lane(spawn(packet_.ray.direction), lane);
   PathRay& next = packet_.result(lane).next.emplace(beyond_pane(frame_, path, ray, throughput));
   if (is_charged) ++next.charged_panes;
-  const bool is_light = packet_.landings[lane]->hit.kind == Hit::Kind::kClearLight;
-  if (path.role == PathRay::Role::kPath && path.kind() != RayKind::kSpread && !is_light)
+  if (changes_solids(lane, -1)) cross_solid(lane, next.solids);
+  const bool is_unseen =
+      packet_.landings[lane]->hit.kind == Hit::Kind::kClearLight || solids_.outranked[lane];
+  if (path.role == PathRay::Role::kPath && path.kind() != RayKind::kSpread && !is_unseen)
     next.states = frame_.states_after(path, PathEvent::kSmoothGlass);
   if (frame_.objects.has_forks() && path.role == PathRay::Role::kPath &&
-      path.kind() != RayKind::kSpread && (!is_light || path.bounce == 0))
+      path.kind() != RayKind::kSpread && (!is_unseen || path.bounce == 0))
     next.lobe = Sight::kRefraction;
   next.cone_width = ShortFloat(packet_.cone_width[lane]);
 }
 
 // `height` is negative for a ray that goes through.
-SolidStack Vertices::solids_toward(int lane, float height) const {
-  const SolidStack& current = packet_.paths[lane]->solids;
-  if (solids_[lane] == 0 || height >= 0) return current;
-  return frame_.objects.beyond(current, solids_[lane], side_[lane] > 0);
+bool Vertices::changes_solids(int lane, float height) const {
+  return height < 0 && !solids_.inside[lane].is_air();
+}
+
+void Vertices::cross_solid(int lane, SolidStack& stack) const {
+  frame_.objects.solids().cross(stack, solids_.inside[lane], side_[lane] > 0);
 }
 
 // Whether a ray goes into solid glass, or stays in it.
@@ -486,8 +497,8 @@ std::array<Floats, 4> Vertices::draw(uint32_t first_group) const {
 
 // Throughput drops by the square of this inside a solid, but comes back on the way out.
 Floats Vertices::ior_along(const WideVec3& direction) const {
-  return select(dot(direction, point_.normal) >= 0, 1,
-                select(side_ > 0, bsdf_.eta(), 1 / bsdf_.eta()));
+  return solids_.outer_iors * select(dot(direction, point_.normal) >= 0, 1,
+                                     select(side_ > 0, bsdf_.eta(), 1 / bsdf_.eta()));
 }
 
 // Light must not leak through a surface that the shading normal takes for a reflection.

@@ -40,7 +40,8 @@ class Vertices {
   PerLane<PathStates> states_after(Mask lanes, const BsdfSamples& sample, Mask is_diffuse) const;
   std::optional<TiltedBase> tilted_base(const TexturedSurfaces& surfaces) const;
   void follow_bumps(const TexturedSurfaces& surfaces);
-  SolidStack solids_toward(int lane, float height) const;
+  bool changes_solids(int lane, float height) const;
+  void cross_solid(int lane, SolidStack& stack) const;
   bool heads_inside(int lane, float height) const;
   bool is_counted_through(int lane, float height, const LightTraits& light) const;
   Mask keep_lit_lobes(const PerLane<LightOrigin>& origins, const WideVec3& wi, WideRgb& value,
@@ -59,7 +60,7 @@ class Vertices {
   const Packet& packet_;
   const SurfacePoints& point_;
   const PerLane<SurfaceParameters>& parameters_;
-  const PerLane<Solid>& solids_;
+  const SolidSurfaces& solids_;
   const Mask strips_;
   const Mask hair_;
   const Floats side_;            // One if the path came from outside, else minus one.

@@ -77,10 +77,9 @@ const MaterialOverrides::Entry& MaterialOverrides::entry_of(NameKey name) const 
   return found == by_name_.end() ? of_the_rest_ : found->second;
 }
 
-Medium MaterialOverrides::apply(NameKey name, SurfaceParameters& parameters) const {
+void MaterialOverrides::apply(NameKey name, SurfaceParameters& parameters) const {
   const Entry& entry = entry_of(name);
   entry.lay_over(parameters, entry.parameters);
-  return parameters.thin_walled == 0 && parameters.transmission_weight > 0 ? entry.medium : 0;
 }
 
 void MaterialOverrides::apply(NameKey name, SurfaceExtras& extras) const {

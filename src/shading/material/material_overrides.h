@@ -23,9 +23,8 @@ class MaterialOverrides {
   MaterialOverrides(std::span<const MaterialOverride> overrides, const ColorConversion& colors);
 
   bool empty() const { return is_empty_; }
-  // `parameters` are the material's, after its textures. Returns what lies inside the surface, if
-  // that is solid glass.
-  Medium apply(NameKey name, SurfaceParameters& parameters) const;
+  // `parameters` are the material's, after its textures.
+  void apply(NameKey name, SurfaceParameters& parameters) const;
   bool sets_extras() const { return sets_extras_; }
   void apply(NameKey name, SurfaceExtras& extras) const;
 
@@ -33,6 +32,8 @@ class MaterialOverrides {
   bool makes_sheets() const { return makes_sheets_; }
   bool makes_sheet(NameKey name) const { return entry_of(name).parameters.thin_walled != 0; }
 
+  // What lies inside a material, if that is solid glass.
+  Medium medium_of(NameKey name) const { return entry_of(name).medium; }
   // Media are numbered from one to this.
   size_t medium_count() const { return absorptions_.size(); }
   bool absorbs() const { return medium_count() > kClearMedium; }

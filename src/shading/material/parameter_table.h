@@ -4,6 +4,7 @@
 #include <string_view>
 #include <tuple>
 
+#include "shading/material/glass_priority.h"
 #include "shading/material/surface_parameters.h"
 #include "shading/material/texture_binding.h"
 
@@ -21,6 +22,7 @@ struct ParameterRules {
   float shot_scale = 1;  // A shot's value is this many times the member's.
   // The light table has a copy, so no shot can change it. It is converted with all other light.
   bool is_light = false;
+  bool is_uniform = false;  // Casts read it too, so no texture changes it.
 };
 
 template <typename Owner, typename Value>
@@ -113,6 +115,9 @@ inline constexpr auto kMaterialParameters = [] {
       MaterialParameter("subsurface_radius", &E::subsurface_radius, {0, 1e6f}),
       MaterialParameter("subsurface_radius_scale", &E::subsurface_radius_scale),
       MaterialParameter("subsurface_anisotropy", &E::subsurface_anisotropy, {-1, 1}),
+      MaterialParameter(
+          "glass_priority", &E::glass_priority,
+          {.least = -kMostGlassPriority, .most = kMostGlassPriority, .is_uniform = true}),
   };
   size_t row = 0;
   const auto number = [&](auto& parameter) {

@@ -106,6 +106,8 @@ struct SurfaceExtras {
 
   uint32_t is_strip = 0;  // Its triangles stand for a ribbon, which has no inside.
 
+  float glass_priority = 0;  // Where solids of glass overlap, the highest fills the place.
+
   friend bool operator==(const SurfaceExtras&, const SurfaceExtras&) = default;
   bool is_anisotropic() const { return anisotropy != 0 || coat_anisotropy != 0; }
 };

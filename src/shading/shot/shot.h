@@ -78,6 +78,9 @@ struct Shot {
   ColorSpace color_space = ColorSpace::kRec709;
   bool convert_colors = true;  // If not, the scene's and the shot's are in `color_space` already.
   bool planar_depth = false;   // The layer `depth` is measured along the view, and not the ray.
+  // Whether an `ior` is that of a solid itself, and not the ratio at its surface. By default the
+  // scene says.
+  std::optional<bool> nested_glass;
   // Only a scene from an animated file has it: for how many frames that file was followed,
   std::optional<double> source_shutter;
   double source_shutter_open = 0;  // and from how many after the frame's own time.

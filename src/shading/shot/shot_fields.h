@@ -39,6 +39,7 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("seed", shot.seed, {0, 0x1p64});
   field("clamp", shot.clamp, kBrightness);
   field("regularize", shot.regularize, {});
+  field("nested_glass", shot.nested_glass, {});
   field("crop", shot.crop, {0, kMaxResolution});
   field("overscan", shot.overscan, {0, kMaxOverscan});
   field("aovs", shot.aovs, {});

@@ -80,7 +80,7 @@ TEST(KernelProbe, ShowsATextureOnEveryTarget) {
   for (int i = 0; i <= static_cast<int>(TextureTarget::kNetwork); ++i)
     all.insert(static_cast<TextureTarget>(i));
   for_each_parameter([&]<typename Row>(const Row& parameter) {
-    if (!Row::kIsFlag) all.insert(parameter.rules.target);
+    if (!Row::kIsFlag && !parameter.rules.is_uniform) all.insert(parameter.rules.target);
   });
   EXPECT_EQ(shown, all);
 }

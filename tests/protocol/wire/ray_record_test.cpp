@@ -50,6 +50,12 @@ void expect_same_fields([[maybe_unused]] T read, [[maybe_unused]] T written) {
 #if __has_builtin(__builtin_clear_padding)
   __builtin_clear_padding(&read);
   __builtin_clear_padding(&written);
+  if constexpr (std::is_same_v<T, PathRay>) {
+    // gcc 12 misses the byte of padding that comes just before a long array.
+    constexpr size_t kMissed = offsetof(PathRay, solids) - 1;
+    static_assert(kMissed == offsetof(PathRay, leaves_fibre) + 1);
+    for (PathRay* path : {&read, &written}) reinterpret_cast<uint8_t*>(path)[kMissed] = 0;
+  }
   EXPECT_EQ(bits_of(read), bits_of(written));
 #endif
 }
@@ -93,7 +99,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 124 + sizeof(WalkState));
+  expect_round_trip(full, {}, 0, 118 + sizeof(WalkState) + sizeof(SolidStack));
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
@@ -121,7 +127,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   const auto full = with_random_fields<ShadowRay>(2);
-  expect_round_trip(full, 6, 88);
+  expect_round_trip(full, 6, 90);
   ShadowRay shadow{.ray = {full.ray.origin, full.ray.direction},
                    .key = full.key,
                    .distance = kInfinity,
@@ -138,6 +144,16 @@ TEST(RayRecord, SendsOnlyTheFieldsThatAreInUse) {
   expect_round_trip({.bounce = 1, .unlinked = 3}, {}, 0, 48 + 2 + sizeof(PathRay::unlinked));
   expect_round_trip({.distance = kInfinity, .label = {.blockers = 9}, .met_sheets = true}, 6,
                     45 + 1 + sizeof(LinkSet));
+}
+
+TEST(RayRecord, SendsFewSolidsForARayThatIsInFew) {
+  PathRay path{.bounce = 1};
+  const auto solid = with_random_fields<PathRay>(1).solids.solids[0];
+  for (const size_t place : {0, 1, 2}) {
+    path.solids.solids[place] = solid;
+    expect_round_trip(path, {}, 0,
+                      place == 0 ? 48 + 2 + sizeof(Solid) : 48 + 4 + 3 * sizeof(Solid));
+  }
 }
 
 TEST(RayRecord, RefusesAPartThatNoRayHas) {

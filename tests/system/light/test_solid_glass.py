@@ -81,15 +81,15 @@ class Absorption(MadeSceneTest):
         return scene, materials, math.prod(left[level % kinds] for level in range(depth))
 
     def test_each_of_many_solids_in_one_another_absorbs_on_the_way_out_too(self):
-        for depth, kinds in ((5, 5), (8, 8), (12, 3)):
+        for depth, kinds in ((5, 5), (8, 8), (12, 3), (15, 1)):
             scene, materials, expected = self.nest(depth, kinds)
             found = self.from_above(scene, *materials, lights=[], spp=16384)
             numpy.testing.assert_allclose(found, expected, 0.03)
 
     def test_more_solids_than_a_ray_can_remember_are_refused(self):
-        scene, materials, _ = self.nest(41, 1)
+        scene, materials, _ = self.nest(41, 2)
         view = camera((0, 9, 0), (0, 0, 0), (0, 0, -1), orthographic_height=0.01)
-        shot = self.write_shot(camera=view, materials=[materials[0] | {"transmission_color": 0.9999}], bounces=99)
+        shot = self.write_shot(camera=view, materials=[one | {"transmission_color": 0.9999} for one in materials], bounces=99)
         command = ("render", scene.write(self.folder), "--shot", shot, "--resolution", "2x2", "-o", "deep.exr")
         self.assert_fails(command, "than a ray can remember")
 

@@ -46,7 +46,7 @@ class Fog(FrontTest):
 class Refusals(FrontTest):
     def test_a_control_of_refraction_counts_only_on_glass(self):
         glass = material("glass", "ND_standard_surface_surfaceshader", "float transmission = 1")
-        for line in "int primvars:karma:object:dielectricpriority = 2", "float primvars:karma:object:refractlimit = 0":
+        for line in "int ri:attributes:trace:intersectpriority = 2", "float primvars:karma:object:refractlimit = 0":
             self.shot(self.front(card("pane", line)))
             self.assert_fails(["shot", self.front(glass, card("pane", line, bound("/glass")))], "--allow geometry")
 

@@ -96,6 +96,7 @@ class LayeredSurface:
         if self._is_thin:
             self._surface["thin_walled"] = values.ONE
             return self._read("transmission_color")
+        self._surface["glass_priority"] = self._shader.constant("dielectric_priority", 0)
         if self._has("transmission_dispersion_scale"):
             self._shader.unsupported("spectral", "dispersion is left out")
         if (depth := self._constant("transmission_depth")[0]) <= 0:

@@ -12,6 +12,7 @@ from shading import values
 from shading.images import reads_beyond_edges
 from shading.inputs import encode_inputs
 from shading.network import Network
+from shading.priorities import with_priority
 from shading.programs.slots import Slots
 from shading.programs.steps import within_limits
 from shading.surfaces import plain_surface
@@ -116,6 +117,7 @@ class Looks:
         reader = _PrimvarReader(find, tabled)
         with within_limits((material or gprim).GetPath()):
             surface, light = self._read(material, reader), None
+            surface = with_priority(surface, reader, lambda text: self._context.unsupported(gprim, "materials", text))
             if is_light:
                 surface, light = as_light(self._context, gprim, scope, surface)
             has_subsurface = not values.is_constant(surface.get("subsurface_weight", values.ZERO), 0)

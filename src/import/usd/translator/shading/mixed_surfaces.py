@@ -9,7 +9,7 @@ from shading.values import is_constant, mix, multiply
 
 # These are the same for every ray, so they cannot be left to chance.
 BLENDED = ("alpha", "emission")
-FIXED = ("thin_walled", "emits_both_sides", "absorption")
+FIXED = ("thin_walled", "emits_both_sides", "absorption", "glass_priority")
 
 
 def mixed_surfaces(shader: Any, back: Surface, front: Surface, weight: Value) -> Surface:
@@ -58,5 +58,5 @@ def _fixed(shader: Any, *sides: Surface) -> Surface:
     glass = [side for side in inner if _has(side, "transmission_weight")]
     if len({_has(side, "thin_walled") for side in inner}) > 1 or len({str(side.get("absorption")) for side in glass}) > 1:
         shader.unsupported("shading-networks", "mixed surfaces that differ in what lies inside them have one inside")
-    fixed = {name: side[name] for side in glass for name in ("thin_walled", "absorption") if name in side}
+    fixed = {name: side[name] for side in glass for name in ("thin_walled", "absorption", "glass_priority") if name in side}
     return fixed | {"emits_both_sides": values.lanes(any(_has(side, "emits_both_sides") for side in sides))}
