@@ -138,10 +138,12 @@ the commits that it cites.
 |---|---|---|---|
 | [area-beams](area-beams.md) | How are cones, profiles and images on area lights sampled? | By the shape or by the beam, whichever looks smaller. | A deviation of under 0.4 of the mean, down from 2.6 |
 | [camera-keys](camera-keys.md) | How does a camera follow its course within the shutter? | By keys where a straight line is furthest from it. | 31 keys at most |
+| [closest-sample](closest-sample.md) | How does a depth come from one sample, and stay exact on a farm? | Each pixel keeps the least of its hits, in an order that takes in every stored value. | 0.4% more instructions |
 | [cost-of-a-path](cost-of-a-path.md) | What is left when the profile of shading is flat? | Waits for memory, copies of records, and work done a lane at a time. | All but casting takes 0.65 to 0.74 of the time |
 | [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals. | Seams under one level of 255, with 80 pixels of overlap |
 | [depth-by-kind](depth-by-kind.md) | How can a path have hundreds of vertices without paying credit for them? | They spend 65,536ths of its last credit. | A path starts with 18 credits, and not 594 |
 | [eight-hits-at-once](eight-hits-at-once.md) | Can shading use SIMD and keep its bits? | Yes, with one hit in each lane. | Whole frames 1.22 to 1.30 times as fast |
+| [film-parts](film-parts.md) | Where does a pixel keep what is not a sum? | In a list of parts behind one interface, which no other code names. | 21 files named Cryptomatte's counts, and now 3 do |
 | [fireflies](fireflies.md) † | How are fireflies removed? | By a clamp, and by regularization. | The waterfront loses 4.4% of its light |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |
@@ -184,6 +186,7 @@ the commits that it cites.
 | [reading-usd-faster](reading-usd-faster.md) | How is a stage of many prims read quickly? | Forks of the translator report on stretches of it. | 50,000 meshes in 6.7 s, from 29 |
 | [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |
 | [streaming-bake](streaming-bake.md) | How is a scene larger than memory baked? | Cells are divided on disk, and each task waits for its memory. | 40 M triangles in 82 MB |
+| [switches-and-idle-controls](switches-and-idle-controls.md) | When is a control only a measure of effort, or without effect? | That depends on its value and on what the whole stage has, and `--allow` takes its name. | - |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
 | [unread-controls](unread-controls.md) | Which of other renderers' controls are refused? | All that nothing has read, unless they are known to be harmless. | - |

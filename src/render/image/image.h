@@ -46,12 +46,19 @@ struct Image {
   // An image with the same channels and attributes, which is all zeros in another window.
   Image blank(const PixelRect& other_window) const;
 
+  // Sets a rectangle of one channel to zero, and returns the whole channel's values.
+  float* cleared(const std::string& channel, const PixelRect& rect);
+
   // Gives the half channels the values that they will have in a file.
   void round_halves(const PixelRect& rect);
 
   // Three channels, interleaved. Setting them adds any that the image lacks.
   std::vector<Rgb> colors(const ChannelTriple& names) const;
   void set_colors(const ChannelTriple& names, std::span<const Rgb> colors);
+
+  // The channels of the normals that guide a denoiser. They are the means if the image has those
+  // as well as the closest sample's. The image may have neither.
+  ChannelTriple guiding_normals() const;
 
   // Its channels are halves if the beauty's are. They have no room yet.
   void add_denoised_layer();
