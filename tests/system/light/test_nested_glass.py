@@ -1,11 +1,13 @@
 """Solids of glass within one another, against closed forms, and against their interfaces modelled one by one."""
 
+import itertools
 import math
 
 import numpy
+from numpy.testing import assert_allclose
+
 from farm import FarmTest
 from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, glass, lambert, rotate, scale, square, translate
-from numpy.testing import assert_allclose
 
 SKY = [{"type": "environment"}]
 SHARP = {"shape": "box", "radius": 0}
@@ -41,7 +43,7 @@ def fresnel(cosine, near, far):
 def through_layers(*indices, sine=0):
     """The share of light that passes flat layers between air and air, with all its reflections."""
     indices = 1, *indices, 1
-    faces = [fresnel(math.sqrt(1 - (sine / near) ** 2), near, far) for near, far in zip(indices, indices[1:])]
+    faces = [fresnel(math.sqrt(1 - (sine / near) ** 2), near, far) for near, far in itertools.pairwise(indices)]
     return 1 / (1 + sum(face / (1 - face) for face in faces))
 
 
