@@ -211,8 +211,10 @@ TEST_F(Store, AFrameIsTracedWhileItIsDownAndIsDoneOnlyAfterwards) {
 TEST_F(Store, APushIsRefusedWhileItIsFull) {
   bucket_.is_full = true;
   const Artist& artist = order();
-  run_for(20s);
-  EXPECT_THAT(artist.describe(), HasSubstr("it is full"));
+  const auto is_told = [&] { return artist.describe().find("it is full") != std::string::npos; };
+  const Time began = timeline_.now();
+  EXPECT_TRUE(run_until(is_told, 20s)) << artist.describe();
+  run_for(began + 20s - timeline_.now());
   EXPECT_THAT(ask_about_the_farm().store().trouble(), HasSubstr("it is full"));
   ASSERT_TRUE(run_until([&] { return refused_pushes_ > 0; }, 15s));
   bucket_.is_full = false;

@@ -112,6 +112,7 @@ struct Packet {
       passages[lane] = media.along(paths[lane]->ray, distance[lane], paths[lane]->solids,
                                    blockers_of(*paths[lane]));
     unscattered = gather(passages, &Media::Passage::unscattered);
+    if (!media.view_of_air().is_seen_by_camera) unscattered = select(bounce == 0, 1, unscattered);
     throughput *= gather(passages, &Media::Passage::unabsorbed);
     if (any(minor)) dim_by_spent_fog();
   }
