@@ -154,6 +154,7 @@ the commits that it cites.
 | [material-extras](material-extras.md) | How are sheen, anisotropy and a second UV set added at no cost to other scenes? | In arrays that only an extended region stores. | 0.2% more instructions at most, and the same bytes |
 | [material-table](material-table.md) | How does a parameter reach textures, overrides and the schema? | From one row of one table. | It had been named in 12 to 18 files |
 | [material](material.md) | How is a layered material evaluated? | In closed form, with no random walk. | Within 4% of a walk for a smooth coat |
+| [nested-glass](nested-glass.md) | How does glass within glass refract, on any worker? | A ray carries each solid's index and priority, and an outranked surface is a clear pane. | 0.4 to 0.8% more instructions in other scenes |
 | [object-visibility](object-visibility.md) | How does an object cast no shadows, with no bias? | A path forks where it meets one. | - |
 | [shadow-terminator](shadow-terminator.md) | How is a coarse mesh's shadow edge smoothed? | Only a shadow ray that the flat triangle would refuse is lifted. | 0.4% more instructions |
 | [subsurface](subsurface.md) | How does a walk under skin cross regions, overlaps and open edges? | Each step is a ray, guided by its weight and height alone. | A given noise in 0.4 of Cycles' time |

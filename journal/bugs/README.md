@@ -13,7 +13,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
-- [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
@@ -327,6 +326,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [What moved while the shutter was open was drawn standing still](moving-prims-drawn-still.md)
 - [Smoke that had velocities only where it was lost its mass](moving-smoke-loses-mass.md)
 - [Hiding one object could hide another](names-collide.md)
+- [Glass within glass refracted as if it were in air, and Arnold's priorities were dropped](nested-glass-refracts-as-in-air.md)
 - [A name's new scene was rendered with its removed scene's camera and lights](new-scene-gets-removed-shot.md)
 - [A normal map under a texture transform was lit from the wrong side](normal-map-turns-with-its-uv.md)
 - [A normalized light that changes size within the shutter gains or loses power](normalized-light-gains-power.md)
@@ -378,6 +378,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`restore` of a removed backup exited 0 on the farm that came from it](restore-of-a-removed-backup-exits-0.md)
 - [`restore` exited 0 on a mirror that lacked the backup's scene and image](restore-of-an-unfinished-mirror-exits-0.md)
 - [After a restore, a job's number goes to another artist's job](restore-reuses-job-number.md)
+- [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
 - [Rough solid glass shows twice a light that it does not shade](rough-glass-shows-unshaded-light-twice.md)
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md)
@@ -855,6 +856,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
 - [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
+- [Smoke was refused for a fast voxel that carried none of it](stray-speed-is-refused.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
