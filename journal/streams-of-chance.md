@@ -42,3 +42,10 @@ No limit was changed.
 
 Fifteen seeds in `simulation_test.cpp` once showed a bug. Such a seed keeps its farm and its kinds of fault, but any change to a role had always moved its frames and strikes, and this change moved them once more.
 They stay as samples of the farms on which those bugs arose. What guards each bug is the unit test or scripted test that its file names.
+
+## Frames that must still be running
+
+Tests of real farms strike in mid-frame, and relied on a frame of 160 x 90 x 128 taking about 7 s of CPU time. `FarmTest.lasting` now times a draft of a thirty-second of the frame, and doubles the samples until the frame would take 2.5 s, or 5 for the tests of membership.
+Today that changes no frame, and the drafts take half a second of CPU time. With a tenth of the pixels, which stands in for a kernel that is ten times faster, it chose 512 samples.
+Pausing the job before the fault was the other option, but the rays that are under way would then not meet the fault.
+A released farm's stored job cannot be resized, so its test now cancels a paused job by its old number. `test_upgrade.py` still cancels a running one in that way.

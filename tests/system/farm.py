@@ -13,6 +13,7 @@ from harness import FERRY, FerryTest
 from local_farm import LocalFarm, wait_until
 
 ALL_AOVS = ("--aovs", "albedo,normal,depth,light_groups,cryptomatte")
+DRAFT_RATIO = 32  # A frame has this many times the samples of the draft that is timed for it.
 
 
 class FarmTest(FerryTest):
@@ -75,8 +76,22 @@ class FarmTest(FerryTest):
     def await_status(self, job, condition, what):
         return wait_until(lambda: condition(status := self.status(job)) and status, what)
 
+    def lasting(self, scene, frame, cpu_seconds):
+        """Returns the frame's options, which end with its samples. Those are doubled until tracing takes at least
+        `cpu_seconds`, so that a test can act in mid-frame however fast the kernel is. A small draft gives the speed."""
+        *options, samples = frame
+
+        def cost(spp):
+            self.ferry("render", scene, *options, spp, "--threads", 1, "-o", "timed.exr", "--stats", "timed.json")
+            return json.loads((self.folder / "timed.json").read_text())["cpu_s"]
+
+        loading = cost(1)
+        while (cost(1 + samples // DRAFT_RATIO) - loading) * DRAFT_RATIO < cpu_seconds:
+            samples *= 2
+        return (*options, samples)
+
     def await_progress(self, job, least):
-        """Returns the job's status in mid-frame."""
+        """Returns the job's status in mid-frame. Its frame must be `lasting`, or too large to finish."""
         status = self.await_status(job, lambda s: s["progress"] >= least, f"progress of {least}")
         self.assertEqual(status["state"], "running", "the frame is too small for this test")
         return status

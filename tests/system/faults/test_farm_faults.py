@@ -10,9 +10,10 @@ FRAME = ("--shot", "waterfront", "--resolution", "160x90", "--spp", 128)
 class MidFrame(FarmTest):
     def check(self, fault):
         scene = self.make_harbor()
+        frame = self.lasting(scene, FRAME, cpu_seconds=2.5)
         self.start_farm(4)
         self.ferry("push", scene)
-        submit = self.start("submit", "harbor", *FRAME, "-o", "out.exr")
+        submit = self.start("submit", "harbor", *frame, "-o", "out.exr")
         job = int(submit.stderr.readline().strip("Submitted job.\n"))
         before = self.await_progress(job, 0.05)
         fault(job)
@@ -21,7 +22,7 @@ class MidFrame(FarmTest):
 
         self.assertTrue(all(a >= b for a, b in zip(after["counts"], before["counts"], strict=True)))
         self.assertEqual(len(self.status()["jobs"]), 1)
-        self.assert_same_image("out.exr", self.reference(scene, *FRAME))
+        self.assert_same_image("out.exr", self.reference(scene, *frame))
 
 
 class Workers(MidFrame):

@@ -53,14 +53,15 @@ class Joining(MembershipTest):
     def test_a_big_newcomer_takes_its_part_of_the_frame_and_of_the_scene(self):
         self.start_with_harbor(3)
         scene = self.status()["scenes"][0]
-        job = self.detach("harbor", *FRAME)
+        frame = self.lasting(self.scene, FRAME, cpu_seconds=5)
+        job = self.detach("harbor", *frame)
         self.await_progress(job, 0.001)
         big = self.add_worker("big", memory="512MB", threads=2)
 
         # It has three fifths of the farm's memory, and the others' copies are none of its business.
         half = (scene["geometry_bytes"] + scene["texture_bytes"]) / 2
         wait_until(lambda: self.blob_bytes(big) > half, "the newcomer's part of the scene")
-        self.assert_finishes(job, FRAME)
+        self.assert_finishes(job, frame)
         workers = json.loads(self.ferry("explain", job, "--json").stdout)["workers"]
         self.assertGreater(next(w for w in workers if w["name"] == "big")["rays"], 0)
 
@@ -72,7 +73,8 @@ class Leaving(MembershipTest):
         self.start_with_harbor(4)
         done = self.detach("harbor", *DRAFT)
         self.ferry("wait", done)
-        job = self.detach("harbor", *FRAME)
+        frame = self.lasting(self.scene, FRAME, cpu_seconds=5)
+        job = self.detach("harbor", *frame)
         self.await_progress(job, 0.001)
         drained, unlucky = self.farm.processes("worker")[:2]
         self.assertIn("safe to stop", self.ferry("drain", drained["name"]).stderr)
@@ -84,7 +86,7 @@ class Leaving(MembershipTest):
         wait_until(lambda: not self.worker(unlucky["name"])["up"], "the loss to be noticed")
         self.assertEqual(self.status()["scenes"][0]["lost_regions"], 0)
         self.assertEqual([self.status(j)["lost_tiles"] for j in (done, job)], [[], []])
-        self.assert_finishes(job, FRAME)
+        self.assert_finishes(job, frame)
         self.assert_finishes(done, DRAFT)
 
     def test_a_drain_outlives_restarts_leaves_two_domains_and_can_be_undone(self):
@@ -104,7 +106,8 @@ class Leaving(MembershipTest):
 
     def test_one_says_goodbye_and_is_forgotten_and_its_number_goes_to_another(self):
         self.start_with_harbor(4)
-        job = self.detach("harbor", *FRAME)
+        frame = self.lasting(self.scene, FRAME, cpu_seconds=5)
+        job = self.detach("harbor", *frame)
         self.await_progress(job, 0.001)
         leaver = self.farm.processes("worker")[1]
         name = leaver["name"]
@@ -119,4 +122,4 @@ class Leaving(MembershipTest):
         self.assertEqual([w["name"] for w in self.status()["workers"]], expected)
         self.farm.restart(leaver)
         wait_until(lambda: (self.worker(name) or {}).get("up"), "it to join anew")
-        self.assert_finishes(job, FRAME)
+        self.assert_finishes(job, frame)

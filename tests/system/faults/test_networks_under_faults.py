@@ -34,7 +34,7 @@ class DependentLookups(FarmTest):
         look = material("m", "ND_standard_surface_surfaceshader", *inputs, nodes=nodes)
         self.ferry("bake", self.write("stage.usda", "\n".join(["#usda 1.0", CAMERA, look, *cards])), "-o", "baked", "--region-size", "4KB")
 
-        arguments = "baked", "--resolution", "256x128", "--spp", 64
+        arguments = "baked", *self.lasting("baked", ("--resolution", "256x128", "--spp", 64), cpu_seconds=2.5)
         self.start_farm(4, memory="48MB", replicas="off")
         job = self.detach(*arguments)
         self.await_progress(job, 0.01)

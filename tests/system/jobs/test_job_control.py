@@ -48,7 +48,8 @@ class JobControlTest(FarmTest):
 class Changes(JobControlTest):
     def test_a_pause_and_a_priority_outlive_the_leader(self):
         self.start_with_harbor()
-        job = self.detach("harbor", *FRAME)
+        frame = self.lasting(self.scene, FRAME, cpu_seconds=2.5)
+        job = self.detach("harbor", *frame)
         self.await_progress(job, 0.01)
         self.ferry("pause", job)
         self.ferry("priority", job, -3)
@@ -66,7 +67,7 @@ class Changes(JobControlTest):
         late = {"paused": True, "version": status["version"]}
         self.assertEqual(self.post(f"/v1/jobs/{job}", late)[0], 409)
         self.ferry("wait", job, "-o", "out.exr")
-        self.assert_same_image("out.exr", self.reference(self.scene, *FRAME))
+        self.assert_same_image("out.exr", self.reference(self.scene, *frame))
         self.assertIn("ended already", self.ferry("pause", job).stderr)
 
     def test_a_paused_job_also_reports_the_regions_that_are_lost(self):

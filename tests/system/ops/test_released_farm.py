@@ -135,9 +135,12 @@ class ReleasedFarm(FarmTest):
 
         self.ferry("priority", number_of("orphan"), 5)
         self.ferry("resume", number_of("orphan"))
-        self.assertEqual(self.await_progress(self.await_restart("orphan"), 1e-9)["priority"], 5)
-        self.ferry("cancel", number_of("orphan"))
-        self.assert_fails(("wait", number_of("orphan")), f"job {self.await_restart('orphan')} was cancelled", expect=1)
+        traced = self.await_status(self.await_restart("orphan"), lambda s: s["progress"] > 0, "its first samples")
+        self.assertEqual(traced["priority"], 5)
+        self.assertIn(traced["state"], ("running", "done"))
+        # A stored frame cannot be made to last, so the job that is cancelled is one that cannot have finished.
+        self.ferry("cancel", number_of("paused"))
+        self.assert_fails(("wait", number_of("paused")), f"job {self.await_restart('paused')} was cancelled", expect=1)
 
     def test_an_old_number_leads_to_the_new_job_after_it_has_expired(self):
         self.farm.up()
