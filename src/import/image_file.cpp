@@ -42,7 +42,8 @@ ImageHeader probe_image(const ByteSource& file) {
 TexelImage decode_image(const ByteSource& file, ImageUse use) {
   const auto decode = [&](int channel) {
     TexelWriter writer(file.name(), probe_image(file),
-                       {use.kind, use.srgb, channel, use.srgb_alpha && channel != ImageUse::kMean});
+                       {use.kind, use.srgb, channel, use.srgb_alpha && channel != ImageUse::kMean,
+                        use.divides_by_alpha});
     decoder_for(file).decode(file.held_open(), writer);
     return writer;
   };
@@ -71,9 +72,10 @@ TexelImage decode_picture(const ByteSource& file, TexelFormat wide_format) {
 
 ImageSource image_source(AssetKey key, const ByteSource& file, ImageUse use) {
   const ImageHeader header = probe_image(file);
-  const auto& [kind, srgb, channel, srgb_alpha] = use;
-  const ImageLoader load([file, use] { return decode_image(file, use); },
-                         file.stamp().with(hash_of(kind, srgb, channel, srgb_alpha)));
+  const auto& [kind, srgb, channel, srgb_alpha, divides_by_alpha] = use;
+  const ImageLoader load(
+      [file, use] { return decode_image(file, use); },
+      file.stamp().with(hash_of(kind, srgb, channel, srgb_alpha, divides_by_alpha)));
   return {key, file.name(), header.memory, load, uint64_t{header.width} * header.height};
 }
 

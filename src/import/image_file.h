@@ -25,12 +25,17 @@ struct ImageUse {
   int channel = kMean;
   bool srgb_alpha =
       false;  // Whether a scalar that is an integer alpha is under that curve after all.
+  // Whether an EXR's colour is divided by its alpha. Its header does not say that the colour was
+  // multiplied, as a TIFF's does, so only the image's use can tell.
+  bool divides_by_alpha = false;
 
   static constexpr int kMean = -1;         // Of red, green and blue.
   static constexpr int kAlphaOrMean = -2;  // The alpha, unless that is all ones.
 };
 
 inline constexpr ImageUse kColorImage{ImageUse::Kind::kColor, true};
+
+inline constexpr std::string_view kOpenExrCube = "OpenEXR cube";
 
 struct ImageHeader {
   uint32_t width = 0;
@@ -44,6 +49,8 @@ struct ImageHeader {
   std::optional<SourceSpace> space;
   std::string space_name;
   std::string wraps;  // As OpenImageIO notes them, such as "clamp,periodic".
+  // How the file says that it covers the sphere, unless that is by latitude and longitude.
+  std::string sky_layout;
 };
 
 // Reads no texels.

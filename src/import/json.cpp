@@ -4,7 +4,8 @@
 
 namespace ferry {
 
-Json::Json(const nlohmann::json& root, const std::string& file) : Json(&root, file + ": ") {
+Json::Json(const nlohmann::json& root, const std::string& file, Null null)
+    : Json(&root, file + ": ", null) {
   if (!root.is_object()) throw BadInput("{}: is not glTF: it must be a JSON object", file);
 }
 
@@ -18,9 +19,20 @@ Json Json::operator[](std::string_view key) const {
   if (*this) {
     if (!value_->is_object()) fail("must be an object");
     const auto found = value_->find(key);
-    if (found != value_->end() && !found->is_null()) member = &*found;
+    if (found != value_->end() && !(found->is_null() && null_ == Null::kIsAbsent)) member = &*found;
   }
-  return {member, fmt::format("{}/{}", place_, key)};
+  return {member, fmt::format("{}/{}", place_, key), null_};
+}
+
+Json Json::extension(std::string_view name) const {
+  Json found = (*this)["extensions"][name];
+  if (found && !found.value_->is_object()) found.fail("must be an object");
+  return found;
+}
+
+std::string Json::name_or(std::string_view fallback) const {
+  const Json name = (*this)["name"];
+  return name && !name.value_->is_null() ? name.text() : std::string(fallback);
 }
 
 size_t Json::size() const {
@@ -30,7 +42,7 @@ size_t Json::size() const {
 }
 
 Json Json::at(size_t index) const {
-  return {index < size() ? &(*value_)[index] : nullptr, fmt::format("{}/{}", place_, index)};
+  return {index < size() ? &(*value_)[index] : nullptr, fmt::format("{}/{}", place_, index), null_};
 }
 
 std::vector<Json> Json::elements() const {

@@ -14,13 +14,20 @@ namespace ferry {
 // string". The members and elements of an absent value are absent too.
 class Json {
  public:
-  Json(const nlohmann::json& root, const std::string& file);
+  // Whether a member that is null counts as absent, or as a value of the wrong type. JavaScript
+  // writes null for a number that is NaN or infinite.
+  enum class Null { kIsWrong, kIsAbsent };
+
+  Json(const nlohmann::json& root, const std::string& file, Null null = Null::kIsAbsent);
 
   explicit operator bool() const { return value_ != nullptr; }
   const std::string& place() const { return place_; }
 
   Json operator[](std::string_view key) const;
-  Json extension(std::string_view name) const { return (*this)["extensions"][name]; }
+  Json extension(std::string_view name) const;  // It must be an object, or absent.
+  // The member "name". Null counts as absent, since some exporters write that for a thing with no
+  // name.
+  std::string name_or(std::string_view fallback) const;
 
   size_t size() const;  // Of an array; zero if absent.
   Json at(size_t index) const;
@@ -52,11 +59,13 @@ class Json {
   }
 
  private:
-  Json(const nlohmann::json* value, std::string place) : value_(value), place_(std::move(place)) {}
+  Json(const nlohmann::json* value, std::string place, Null null)
+      : value_(value), place_(std::move(place)), null_(null) {}
   const nlohmann::json& present() const;
 
   const nlohmann::json* value_;
   std::string place_;
+  Null null_;
 };
 
 }  // namespace ferry

@@ -7,6 +7,7 @@
 #include "base/system/stamp.h"
 #include "import/ies_file.h"
 #include "import/image_file.h"
+#include "import/sky_layout.h"
 #include "scene/image_blob.h"
 
 namespace ferry {
@@ -25,7 +26,13 @@ std::vector<std::string*> paths_in(Shot& shot) {
 
 Bytes load_shot_file(const std::filesystem::path& path, ShotFile kind) {
   const ByteSource file = ByteSource::of_file(path);
-  return encode_image_blob(kind == ShotFile::kIesProfile ? decode_ies(file) : decode_picture(file));
+  if (kind == ShotFile::kIesProfile) return encode_image_blob(decode_ies(file));
+  const std::string layout = kind == ShotFile::kPicture ? "" : probe_image(file).sky_layout;
+  if (kind == ShotFile::kEqualAreaSky && !layout.empty()) {
+    throw BadInput("{}: has the layout {:?}, so its mapping cannot be equal_area", file.name(),
+                   layout.substr(0, 80));
+  }
+  return encode_image_blob(as_latitude_longitude(decode_picture(file), layout, file.name()));
 }
 
 std::vector<Bytes> load_shot_files(Shot& shot, const std::filesystem::path& base) {

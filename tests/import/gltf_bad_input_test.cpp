@@ -69,6 +69,46 @@ TEST_F(GltfBadInput, APositionThatIsNotANumber) {
   expect_refusal("/accessors/1: element 2 is NaN");
 }
 
+// JavaScript writes null for NaN and for infinity.
+TEST_F(GltfBadInput, AValueOfAnotherTypeIsNeverTakenForItsDefault) {
+  const size_t texture = add_texture({1, 2});
+  primitive().update({{"material", 0}, {"mode", 4}});
+  primitive()["attributes"]["TEXCOORD_0"] = add_accessor<float>("VEC2", {0, 0, 1, 0, 0, 1});
+  gltf.update(R"({"scene": 0, "scenes": [{"nodes": [0, 1]}],
+    "cameras": [{"type": "perspective", "perspective": {"yfov": 1, "aspectRatio": 1, "znear": 1, "zfar": 9}}],
+    "extensions": {"KHR_lights_punctual": {"lights": [
+      {"type": "spot", "intensity": 2, "color": [1, 1, 0], "spot": {"outerConeAngle": 1}}]}},
+    "nodes": [{"camera": 0, "translation": [1, 1, 1], "extensions": {"KHR_lights_punctual": {"light": 0}}},
+              {"mesh": 0, "scale": [1, 2, 3]}],
+    "materials": [{"alphaMode": "MASK", "alphaCutoff": 0.2, "emissiveFactor": [1, 0, 0],
+      "pbrMetallicRoughness": {"metallicFactor": 0, "roughnessFactor": 0.5, "baseColorFactor": [1, 1, 1, 1],
+        "baseColorTexture": {"texCoord": 0, "extensions": {"KHR_texture_transform": {"rotation": 1}}}},
+      "extensions": {"KHR_materials_ior": {"ior": 2}, "KHR_materials_emissive_strength": {"emissiveStrength": 3}}}]})"_json);
+  gltf["materials"][0]["pbrMetallicRoughness"]["baseColorTexture"]["index"] = texture;
+  import();
+
+  const json sound = gltf;
+  const json leaves = sound.flatten();
+  for (const auto& leaf : leaves.items()) {
+    for (json::json_pointer path(leaf.key()); !path.empty(); path.pop_back()) {
+      if (path.back() == "name" || path.back() == "mimeType") continue;
+      for (const json& value : R"([null, false, "1", [], {}, 0])"_json) {
+        const json& right = sound[path];
+        if (value.type() == right.type() || (value.is_number() && right.is_number())) continue;
+        gltf = sound;
+        gltf[path] = value;
+        EXPECT_THROW(import(), BadInput) << path.to_string() << " is " << value;
+      }
+    }
+  }
+}
+
+TEST_F(GltfBadInput, ANullNameIsNoName) {
+  gltf["nodes"][0]["name"] = gltf["meshes"][0]["name"] = nullptr;
+  import();
+  EXPECT_EQ(sink->meshes.size(), 1);
+}
+
 // Any other exception, a failed assertion or a crash fails this.
 TEST_F(GltfBadInput, AnyValueMayBeReplacedByAnyOther) {
   const size_t texture = add_texture({1, 2});

@@ -141,7 +141,7 @@ std::vector<Json> chosen_animations(const Json& all, const std::string& name) {
   if (name.empty()) return all.elements();
   std::string names;
   for (const Json& animation : all.elements()) {
-    const std::string own = animation["name"].text_or("");
+    const std::string own = animation.name_or("");
     if (own == name) return {animation};
     names += fmt::format("{}\"{}\"", names.empty() ? "" : ", ", own);
   }

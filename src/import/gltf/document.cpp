@@ -80,7 +80,7 @@ Document::Document(const std::filesystem::path& path, const Chunks& chunks, Deco
   } catch (const nlohmann::json::exception& error) {
     throw BadInput("{}: is not sound JSON: {:.300}", path.string(), error.what());
   }
-  root_.emplace(*tree_, path.string());
+  root_.emplace(*tree_, path.string(), Json::Null::kIsWrong);
 
   const Json version = (*this)["asset"]["version"];
   if (!version.text().starts_with("2.")) version.fail("Ferry reads glTF 2, not {}", version.text());

@@ -74,7 +74,7 @@ class MaterialReader {
       read_clearcoat();
       read_sheen();
     }
-    Material material{json_["name"].text_or(""), surface_, std::move(bindings_), {}, extras_};
+    Material material{json_.name_or(""), surface_, std::move(bindings_), {}, extras_};
     if (has_vertex_colors && uv_sets_.size() == 2) {
       unsupported(Unsupported::kPrimvars,
                   "vertex colours are ignored, since textures take both UV sets");

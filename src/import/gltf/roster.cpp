@@ -106,12 +106,12 @@ void add_meshes(const Document& document, const NodeTree& nodes, Roster& roster)
     const bool is_parked =
         nodes.travels(index) && !std::ranges::binary_search(at_rest.shown(), index);
     const Json mesh = node["mesh"].element_of(document["meshes"]);
-    std::string name = node["name"].text_or("");
-    if (name.empty()) name = mesh["name"].text_or("");
+    std::string name = node.name_or("");
+    if (name.empty()) name = mesh.name_or("");
     for (const Json& primitive : mesh["primitives"].elements()) {
       const Json reference = primitive["material"];
       const std::string material =
-          reference ? reference.element_of(document["materials"])["name"].text_or("") : "";
+          reference ? reference.element_of(document["materials"]).name_or("") : "";
       roster.names.materials.add(material);
       roster.names.objects.add(name.empty() ? material : name);
       const Json positions = primitive["attributes"]["POSITION"];

@@ -117,7 +117,7 @@ class Planner {
 
   // What tells a mesh from others without reading it: its name, and its parts' sizes and bounds.
   uint64_t describe(const Json& mesh) const {
-    uint64_t hash = hash_text(mesh["name"].text_or(""));
+    uint64_t hash = hash_text(mesh.name_or(""));
     for (const Json& primitive : mesh["primitives"].elements()) {
       const Json reference = primitive["attributes"]["POSITION"];
       if (!reference) continue;
@@ -131,8 +131,8 @@ class Planner {
 
   // Never by an index, which an edit elsewhere could change.
   std::string object_name(size_t node, const Json& mesh) const {
-    const std::string own(node_at(node)["name"].text_or(""));
-    return own.empty() ? std::string(mesh["name"].text_or("")) : own;
+    const std::string own(node_at(node).name_or(""));
+    return own.empty() ? std::string(mesh.name_or("")) : own;
   }
 
   std::vector<Pose> poses_of(const Shape& shape) {

@@ -103,7 +103,7 @@ Light read_light(const Json& json, const Transform& to_world, double scale, Warn
   if (json["range"] && json["type"].text() != "directional" && !is_black(color))
     warnings.unsupported(Unsupported::kLights, json.place(), "a light's range is ignored");
 
-  Light light{json["name"].text_or("")};
+  Light light{json.name_or("")};
   const std::string& type = json["type"].text();
   if (type == "point") {
     light.source = PointLight{to_world.translation, color};
@@ -126,7 +126,7 @@ Light read_light(const Json& json, const Transform& to_world, double scale, Warn
 void identify_by_nodes(std::vector<Light>& lights, const Document& document,
                        const std::vector<size_t>& nodes) {
   const auto node_name = [&](size_t i) -> std::string {
-    return document["nodes"].at(nodes[i])["name"].text_or("");
+    return document["nodes"].at(nodes[i]).name_or("");
   };
   std::map<std::string_view, size_t> counts;
   std::map<std::pair<std::string_view, std::string>, size_t> namesakes;
@@ -196,7 +196,7 @@ ImportedShot import_shot(const Document& document, const NodeTree& nodes, LightS
     if (!reference) continue;
     const Json light = reference.element_of(lights);
     carriers.push_back(index);
-    all.push_back({light["name"].text_or("")});
+    all.push_back({light.name_or("")});
     if (!is_shown(index)) continue;
     report_unread_extensions(document, light, Unsupported::kLights, warnings);
     const bool is_keyed = nodes.animation().plays(

@@ -60,7 +60,7 @@ Textures::Textures(const Document& document, UdimSink& sink, Warnings& warnings)
   UniqueKeys keys;
   for (const Json& image : document["images"].elements()) {
     const std::string file = UriResolver::file_name(image["uri"]);
-    image_keys_.push_back(keys.next(hash_text(image["name"].text_or(file))));
+    image_keys_.push_back(keys.next(hash_text(image.name_or(file))));
   }
 }
 
@@ -128,8 +128,9 @@ void Textures::add_image(AssetKey key, const Json& image, TextureTarget target,
     }
   };
   const bool keeps_range = is_color(target) && !recoding.apply;
-  const ImageUse use{keeps_range ? ImageUse::Kind::kColor : ImageUse::Kind::kBytes,
-                     is_color(target)};
+  const ImageUse use{.kind = keeps_range ? ImageUse::Kind::kColor : ImageUse::Kind::kBytes,
+                     .srgb = is_color(target),
+                     .divides_by_alpha = cut_out.has_value()};
   const auto read = [&](AssetKey its_key, const ByteSource& file) {
     ImageSource source = recoded(image_source(its_key, file, use), recoding);
     if (!cut_out) return source;

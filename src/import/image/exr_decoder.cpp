@@ -17,6 +17,7 @@ namespace {
 constexpr uint32_t kStripRows = 64;
 constexpr uint32_t kMaxChunkRows = 256;
 constexpr uint32_t kMaxSpareTileSide = 1024;
+constexpr float kLeastAlpha = 0x1p-24f;  // The least half float. To divide by less could overflow.
 
 class ExrStream : public Imf::IStream {
  public:
@@ -155,6 +156,9 @@ ImageHeader probe(const ByteSource& file) {
             header.channels().findChannel("A") != nullptr};
     found.holds_light = true;
     found.wraps = wraps_of(header);
+    if (Imf::hasEnvmap(header) && Imf::envmap(header) != Imf::ENVMAP_LATLONG)
+      found.sky_layout =
+          Imf::envmap(header) == Imf::ENVMAP_CUBE ? kOpenExrCube : "an unknown envmap";
     read_color_space(header, found);
     return found;
   });
@@ -198,6 +202,11 @@ void decode(const ByteSource& file, TexelWriter& writer) {
         if (place == 0) read_strip(y, min<int>(y + kStripRows - 1, bottom));
         std::copy_n(&strip[place * data_width + (left - data.min.x)], right - left + 1,
                     &row[left - shown.min.x]);
+      }
+      if (writer.use().divides_by_alpha) {
+        for (Rgba& value : row) {
+          if (value.alpha >= kLeastAlpha) value.color = value.color / value.alpha;
+        }
       }
       writer.write_floats(y - shown.min.y, row);
     }

@@ -11,6 +11,7 @@ class TexelWriter {
 
   uint32_t width() const { return image_.width; }
   uint32_t height() const { return image_.height; }
+  const ImageUse& use() const { return use_; }
 
   // Each takes whole rows, from row `y` down. These have four samples a texel.
   void write_integers(uint32_t y, std::span<const uint8_t> samples);

@@ -212,6 +212,9 @@ ImageHeader probe(const ByteSource& file) {
   header.has_byte_colors = layout.bits == 8 && layout.colors == 3;
   header.holds_light = holds_linear_light(file, layout);
   header.wraps = tiff.field<const char*>(TIFFTAG_PIXAR_WRAPMODES, "");
+  // RenderMan's and OpenImageIO's tools write "LatLong Environment" or "CubeFace Environment".
+  const std::string_view format = tiff.field<const char*>(TIFFTAG_PIXAR_TEXTUREFORMAT, "");
+  if (format.ends_with("Environment") && !format.starts_with("LatLong")) header.sky_layout = format;
   header.space = space_converted_to(tiff.field<const char*>(TIFFTAG_SOFTWARE, ""));
   if (!header.space && layout.is_float && !header.holds_light)
     header.space = SourceSpace{.curve = kSrgbCurve};

@@ -26,6 +26,7 @@ nlohmann::json describe_image(const Json& file) {
     return {{"space", describe(header.space)},
             {"space_name", header.space_name.substr(0, kLongestText)},
             {"wraps", header.wraps.substr(0, kLongestText)},
+            {"sky_layout", header.sky_layout.substr(0, kLongestText)},
             {"has_byte_colors", header.has_byte_colors},
             {"holds_light", header.holds_light}};
   } catch (const BadInput&) {

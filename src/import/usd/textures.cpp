@@ -1,6 +1,7 @@
 #include "import/usd/textures.h"
 
 #include "import/image_file.h"
+#include "import/sky_layout.h"
 #include "import/usd/programs.h"
 
 namespace ferry::usd {
@@ -39,7 +40,8 @@ ByteSource open_file(const Json& file) {
 }
 
 TexelImage read_sky(const Json& file) {
-  TexelImage image = decode_image(open_file(file), {.srgb = file["srgb"].boolean_or(true)});
+  const ByteSource bytes = open_file(file);
+  TexelImage image = decode_image(bytes, {.srgb = file["srgb"].boolean_or(true)});
   if (const Json steps = file["steps"]) {
     const std::shared_ptr<const Program> program = read_program(steps);
     const TexelFormat format =
@@ -54,7 +56,7 @@ TexelImage read_sky(const Json& file) {
     }
     image.format = format;
   }
-  return image;
+  return as_latitude_longitude(std::move(image), file["sky_layout"].text_or(""), bytes.name());
 }
 
 Layer Textures::read(const Json& json, TextureUse use) {
@@ -93,7 +95,8 @@ Texture Textures::read_image(const Json& image) {
 }
 
 std::shared_ptr<const Pattern> Textures::read_pattern(const Json& file, const Json& image) {
-  ImageUse use{.srgb = image["srgb"].boolean_or(false)};
+  ImageUse use{.srgb = image["srgb"].boolean_or(false),
+               .divides_by_alpha = image["divides_by_alpha"].boolean_or(false)};
   if (const Json channel = image["channel"]) {
     use.kind = ImageUse::Kind::kScalar;
     use.channel = static_cast<int>(channel.integer() % 4);
@@ -103,9 +106,10 @@ std::shared_ptr<const Pattern> Textures::read_pattern(const Json& file, const Js
   const std::string& name = file["name"].text();
   const Json tiles = file["tiles"];
   const Rgba gap = tiles ? Rgba{rgb_of(image["gap"]), image["gap"].at(3).factor_or(1)} : Rgba{};
-  const AssetKey key = hash_of(hash_text(name), use.kind, use.srgb, use.channel,
-                               encode_texel(TexelFormat::kLinear8, gap)) |
-                       1;
+  AssetKey key = hash_of(hash_text(name), use.kind, use.srgb, use.channel,
+                         encode_texel(TexelFormat::kLinear8, gap)) |
+                 1;
+  if (use.divides_by_alpha) key = hash_of(key) | 1;
   if (const auto found = patterns_.find(key); found != patterns_.end()) return found->second;
 
   Pattern pattern{udim_gap(key, name, gap), 1, 1};

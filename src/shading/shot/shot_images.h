@@ -4,8 +4,8 @@
 
 namespace ferry {
 
-// What kind of file a shot names. Either travels with the shot as an image blob.
-enum class ShotFile : uint8_t { kPicture, kIesProfile };
+// What kind of file a shot names. Each travels with the shot as an image blob.
+enum class ShotFile : uint8_t { kPicture, kIesProfile, kSky, kEqualAreaSky };
 
 // Calls `visit(name, kind)` for each place where a shot, const or not, names a file or its blob.
 void for_each_image(auto& shot, auto visit) {
@@ -14,7 +14,8 @@ void for_each_image(auto& shot, auto visit) {
   };
   for (auto& light : shot.lights) {
     if (auto* environment = std::get_if<EnvironmentLight>(&light.source)) {
-      visit_if_named(environment->image, ShotFile::kPicture);
+      const bool is_equal_area = environment->mapping == EnvironmentLight::Mapping::kEqualArea;
+      visit_if_named(environment->image, is_equal_area ? ShotFile::kEqualAreaSky : ShotFile::kSky);
     } else if (auto* spot = std::get_if<SpotLight>(&light.source)) {
       visit_if_named(spot->ies, ShotFile::kIesProfile);
       visit_if_named(spot->gobo, ShotFile::kPicture);

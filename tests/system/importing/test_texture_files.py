@@ -7,6 +7,7 @@ import subprocess
 import numpy
 import OpenImageIO
 from farm import FarmTest
+from harness import write_exr
 from made_scenes import Gltf, MadeSceneTest, camera, lambert, square
 
 SHOT = {
@@ -69,6 +70,16 @@ class TextureTest(MadeSceneTest):
         self.assertGreater(expected["albedo.R"].std(), 0.05)
         for name, values in expected.channels.items():
             numpy.testing.assert_allclose(image[name], values, atol=tolerance, err_msg=name)
+
+
+class ExrAlpha(TextureTest):
+    def test_it_divides_the_colour_only_of_a_surface_that_it_cuts(self):
+        write_exr(self.folder / "leaf.exr", {name: numpy.full((4, 4), value) for name, value in zip("RGBA", (0.4, 0.3, 0.1, 0.5))})
+        for mode, red in (("OPAQUE", 0.4), ("MASK", 0.8)):
+            scene, material = Gltf(), lambert(1) | {"alphaMode": mode, "alphaCutoff": 0.25}
+            material["pbrMetallicRoughness"]["baseColorTexture"] = scene.texture_file("leaf.exr")
+            image = self.render(scene.add(square(), material), *AOVS, **SHOT)
+            self.assertAlmostEqual(image["albedo.R"][24, 24], red, delta=0.01)
 
 
 class Tx(TextureTest):

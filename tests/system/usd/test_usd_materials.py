@@ -48,10 +48,38 @@ class PreviewSurface(MaterialTest):
         self.assertTrue(OpenImageIO.ImageBuf(str(self.folder / "leaf.exr")).write(str(self.folder / "leaf.tif")))
         inputs = "color3f emissiveColor <- map.rgb", "float opacity <- map.a"
         looks = (material(f"m{i}", "UsdPreviewSurface", *inputs, nodes=[texture(f"leaf.{kind}")]) for i, kind in enumerate(("tif", "exr")))
-        pixels = self.render(self.row_of(*looks), lights=[], bounces=0, spp=256).rgb
+        pixels = self.render(self.row_of(*looks), lights=[], bounces=0, spp=2048).rgb
         self.assertGreater(cell(pixels, 0, 0)[0], 0.3)
-        with self.known_bug("exr-is-not-divided-by-its-alpha"):
-            numpy.testing.assert_allclose(cell(pixels, 1, 0), cell(pixels, 0, 0), atol=0.08)
+        numpy.testing.assert_allclose(cell(pixels, 1, 0), cell(pixels, 0, 0), atol=0.04)
+
+    def test_an_exr_is_divided_by_its_alpha_once_and_only_where_that_cuts_the_surface(self):
+        self.image("leaf.exr", [[(0.4, 0.3, 0.1, 0.5)]])
+        self.image("leaf.1001.exr", [[(0.4, 0.3, 0.1, 0.5)]])
+        preview, cut = "UsdPreviewSurface", ("float opacity <- map.a", "float opacityThreshold = 0.25")
+        glows = "color3f emissiveColor <- map.rgb"
+        again = shader("again", "UsdUVTexture", "asset file = @leaf.exr@")
+        rgba = shader("rgba", "ND_image_color4", "asset file = @leaf.exr@")
+        alpha = shader("a", "ND_extract_color4", "color4f in <- rgba.out", "int index = 3")
+        is_there = shader("cut", "ND_ifgreater_float", "float value1 <- a.out", "float value2 = 0.25", "float in1 = 1")
+        straight = shader("straight", "ND_unpremult_color4", "color4f in <- rgba.out")
+
+        def unlit(name, source, *nodes):
+            rgb = shader("rgb", "ND_convert_color4_color3", f"color4f in <- {source}.out")
+            inputs = "color3f emission_color <- rgb.out", "float opacity <- cut.out"
+            return material(name, "ND_surface_unlit", *inputs, nodes=[rgba, alpha, is_there, rgb, *nodes])
+
+        looks = (
+            material("m0", preview, glows, nodes=[texture("leaf.exr")]),
+            material("m1", preview, glows, *cut, nodes=[texture("leaf.exr")]),
+            material("m2", preview, "color3f emissiveColor <- again.rgb", *cut, nodes=[texture("leaf.exr"), again]),
+            material("m3", preview, glows, *cut, nodes=[texture("leaf.<UDIM>.exr")]),
+            material("m4", preview, glows, *cut, nodes=[texture("leaf.exr", "float4 bias = (0.1, 0.1, 0.1, 0)")]),
+            unlit("m5", "rgba"),
+            unlit("m6", "straight", straight),
+        )
+        pixels = self.render(self.row_of(*looks), lights=[], bounces=0).rgb
+        divided = 0.8, 0.6, 0.2
+        self.assert_row(pixels, [(0.4, 0.3, 0.1), divided, divided, divided, (0.9, 0.7, 0.3), divided, divided])
 
     def test_a_normal_map_keeps_to_the_meshs_tangents_when_its_image_is_turned(self):
         self.image("n.exr", [[(0.48, 0.64, 0.6)]])

@@ -33,9 +33,10 @@ Array = numpy.typing.NDArray[Any]
 
 USD_AUTO = "auto, as UsdUVTexture defines it"
 BLENDERS_WORKING_SPACE = "lin_rec709"  # As its MaterialX networks call that, whichever it is.
+CUBE_LAYOUTS = ("OpenEXR cube", "cubeMapVerticalCross")
 WRAPS = {"black": "black", "constant": "black", "clamp": "clamp", "mirror": "mirror"}
 WRAPS_OF_THE_FILE = ("useMetadata", "file")  # USD's word, and Arnold's.
-UNREADABLE = {"space": None, "space_name": "", "wraps": "", "has_byte_colors": False, "holds_light": False}
+UNREADABLE = {"space": None, "space_name": "", "wraps": "", "sky_layout": "", "has_byte_colors": False, "holds_light": False}
 
 
 def _header_of(context: Context, file: File) -> dict[str, Any]:
@@ -123,6 +124,18 @@ def decoded(image: dict[str, Any], space: Space, coordinates: Sequence[Any] = ()
     if primaries != "rec709":
         image["primaries"] = primaries
     return to_rec709(values.Node("image", coordinates, bool(coordinates), image=image), 1 if curve in (None, SRGB_CURVE) else curve, primaries)
+
+
+def sky_image(context: Context, prim: Usd.Prim, file: File, stated: str) -> File:
+    """Adds a dome's layout to its file, for ../../../sky_layout.h. `stated` is the dome's `texture:format`."""
+    layout = "" if stated == "latlong" else _header_of(context, file)["sky_layout"]
+    if stated not in ("automatic", "latlong") and not (stated in CUBE_LAYOUTS and layout):
+        layout = stated
+    if layout in CUBE_LAYOUTS:
+        return file | {"name": f"{file['name']} {layout}", "sky_layout": layout}
+    if layout:
+        context.unsupported(prim, "lights", f'a dome\'s image in the layout "{layout}" is taken to be a latitude-longitude map')
+    return file
 
 
 def light_image(context: Context, attribute: Usd.Attribute, luminance: Array) -> tuple[File | None, Array]:

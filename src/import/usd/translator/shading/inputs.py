@@ -9,6 +9,7 @@ from shading.library.geometry import DEFAULT_UV
 from shading.programs.hit_program import HitProgram
 from shading.programs.point_program import PointProgram
 from shading.programs.slots import MOST_UV_SETS, OF_UV, Slots, slots_for
+from shading.straight_colors import with_straight_colors
 
 USES = {
     **dict.fromkeys(("base_color", "specular_color", "coat_color", "sheen_color", "diffuse_transmission"), textures.COLOR),
@@ -40,6 +41,7 @@ class Encoded:
 
 def encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents):
     """The surface is on a prim whose uv `leaves_edges` of an image, or not."""
+    surface = with_straight_colors(surface, (name for name, use in USES.items() if _is_color(use)))
     # The direction of anisotropy is that of u.
     needs_tangents = needs_tangents or not all(
         values.is_constant(surface.get(name, values.ZERO), 0) for name in ("anisotropy", "coat_anisotropy")

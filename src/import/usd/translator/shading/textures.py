@@ -92,7 +92,7 @@ def _program(value, use):
 
     def image_of(node, lane):
         """Read whole, an image has 8 bits a channel and no sign, and with its alpha it stops at one."""
-        reads_alpha, is_shifted = readings[node.key]
+        _, reads_alpha, is_shifted = readings[node.key]
         is_plain_color = use in (COLOR, EMISSION) and not is_shifted and not reads_alpha
         if use == HEIGHT or (not is_plain_color and may_hold_floats(node.details["image"]["file"])):
             return one_channel_of(_image_for(node, use, False), lane), 0
@@ -101,14 +101,21 @@ def _program(value, use):
     return baked_program(value, lanes_of(use), image_of)
 
 
+def files_whose_alpha_is_read(value, lanes):
+    """Returns the files, by name, whose alpha the first `lanes` lanes of the value depend on."""
+    readings = {}
+    _note_readings(value, tuple(range(lanes)), False, readings, set())
+    return {file["name"]: file for file, reads_alpha, _ in readings.values() if reads_alpha}
+
+
 def _note_readings(value, lanes, is_shifted, readings, seen):
-    """For each image that those lanes need: whether its alpha is read, and whether a constant is added to it."""
+    """For each image that those lanes need: its file, whether its alpha is read, and whether a constant is added to it."""
     if not values.is_node(value) or (value.key, lanes, is_shifted) in seen:
         return
     seen.add((value.key, lanes, is_shifted))
     if value.operation == "image":
-        had_alpha, was_shifted = readings.get(value.key, (False, False))
-        readings[value.key] = had_alpha or 3 in lanes, was_shifted or is_shifted
+        file, had_alpha, was_shifted = readings.get(value.key, (value.details["image"]["file"], False, False))
+        readings[value.key] = file, had_alpha or 3 in lanes, was_shifted or is_shifted
     _, matrix, offset = values.as_linear(value)
     if value.operation in ("unit", "step"):
         lanes = range(value.details.get("width", 1))

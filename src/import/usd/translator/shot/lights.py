@@ -15,7 +15,7 @@ from composition.blender import blender_export_of, meters_per_unit_as_placed
 from composition.prim_types import type_of
 from composition.traversal import Scope
 from context import Context
-from shading.images import light_image
+from shading.images import light_image, sky_image
 from shot.light_filters import NO_FILTERS, Filters, read_filters
 from shot.light_inputs import LightInputs
 from shot.light_motion import FLAT, Course, motion_keys, steadied
@@ -189,8 +189,8 @@ def _read_what_its_type_has(get: LightInputs, light: Light) -> None:
         pole = get.context.get(get.prim, "poleAxis", "Y")
         is_z_up = (UsdGeom.GetStageUpAxis(get.prim.GetStage()) if pole == "scene" else pole) == "Z"
         light.sky_turn = SKY_TURN @ Y_TO_Z if is_z_up else SKY_TURN
-        if light.file and get("texture:format") not in ("automatic", "latlong"):
-            get.context.unsupported(get.prim, "lights", "a dome's image is taken to be a latitude-longitude map")
+        if light.file:
+            light.file = sky_image(get.context, get.prim, light.file, get("texture:format"))
 
 
 def _shapes_what_is_far(get: LightInputs, light: Light) -> bool:
