@@ -10,7 +10,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
-- [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
@@ -182,6 +181,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Some concave polygons were filled in](concave-polygons-filled.md)
 - [With `--copies`, a replaced file was missed](copies-misses-edit.md)
 - [A cropped EXR was stretched over all of uv](cropped-exr-stretched.md)
+- [A cube map was taken for a latitude-longitude map](cube-map-taken-for-latlong.md)
 - [Curves were not displaced, and points were by a multiple of their radius](curves-and-points-displaced-wrongly.md)
 - [Cut-outs were shrunk to 1,024 texels in silence](cut-out-shrunk-to-1024.md)
 - [Cut-outs and maps of opacity took the nearest texel](cut-outs-take-the-nearest-texel.md)
@@ -203,6 +203,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`link/../x` was taken for another file](dots-after-a-link.md)
 - [Every render layer has the fog](every-layer-has-the-fog.md)
 - [Every level of detail is drawn at once](every-level-of-detail-is-drawn.md)
+- [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [A set that only glows got the default lights while the glow was off](faded-glow-turns-default-lights-on.md)
 - [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
 - [A far camera saw a glowing surface through what covered it](far-camera-sees-through-covers.md)
@@ -233,6 +234,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A glowing pane lost the light beyond it at the last bounce](glowing-pane-loses-light.md)
 - [glTF's attenuation tinted the opaque and the metal parts of a material](gltf-attenuation-tints-opaque-parts.md)
 - [glTF's glass absorbed as if its node had no scale](gltf-glass-ignores-its-scale.md)
+- [A null in a glTF file was taken for the default](gltf-null-is-taken-for-a-default.md)
 - [glTF animation by pointer stands still](gltf-pointer-animation-stands-still.md)
 - [A glTF skin or morph blurred through five poses, however it moved](gltf-skin-blurs-through-five-poses.md)
 - [A glTF twin's edit went to another lamp](gltf-twins-swap-edits.md)
