@@ -13,4 +13,4 @@ A mesh light is not exempt, since it shines all the same. A fault of a prototype
 
 **Test.** `system.usd_bystanders.UnseenShapes`, which fails on 98a71f27.
 
-**Cost.** A shot that shows such a shape draws the stand-in, with a warning.
+**Cost.** A shot that shows such a shape [is refused](shot-shows-a-stand-in.md).

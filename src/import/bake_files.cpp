@@ -212,7 +212,8 @@ void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings, bool is
         imported.peak_glow = max(imported.peak_glow, glow_at(files_[i], frame));
     }
     Shot shot = complete_shot(std::move(imported), scene, files_[i].string(), warnings);
-    if (shots_[i].is_animated) shot.source_choices = choices_in(options_);
+    if (shots_[i].is_animated)
+      std::ranges::copy(choices_in(options_), std::back_inserter(shot.source_choices));
     if (shot.only_drifts()) shot.source_choices.emplace_back(kDriftChoice);
     shot.idle_lights = shots_[i].roster.lights_idle_in(shot);
     check_shot(shot, files_[i].string());

@@ -38,6 +38,11 @@ void Warnings::allow(Allowance allowed) {
   allowed_ = std::move(allowed);
 }
 
+bool Warnings::allows(Unsupported kind, const std::string& name) const {
+  const std::lock_guard lock(mutex_);
+  return allowed_.covers(kind, name);
+}
+
 void Warnings::require_allowed(const std::string& file) const {
   const std::lock_guard lock(mutex_);
   std::vector<std::string_view> kinds;

@@ -31,6 +31,7 @@ class Warnings {
 
   // Applies to what is reported from now on. Until then nothing is allowed.
   void allow(Allowance allowed);
+  bool allows(Unsupported kind, const std::string& name) const;
   // Throws BadInput, which starts with `file`, if something was met that is not allowed. The
   // message lists those things, and gives the narrowest option and the widest with which to go on.
   void require_allowed(const std::string& file) const;

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/utf8.h"
+#include "render/stand_ins.h"
 #include "scene/image_blob.h"
 #include "scene/name_pattern.h"
 #include "shading/lights/light_groups.h"
@@ -115,6 +116,7 @@ LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
       laid.origins.push_back({.item = item});
   }
   check_shutter(laying, below, laid.shot);
+  refuse_shown_stand_ins(below, laid.shot, source_);
   if (was_baked_with_drifts(below)) laid.shot.shutter_range = below.shutter_range;
   laid.shot.source_choices = std::move(below.source_choices);
   laid.origins.resize(laying.wants_origins ? laid.shot.lights.size() : 0);

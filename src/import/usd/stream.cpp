@@ -12,6 +12,7 @@
 #include "import/usd/volumes.h"
 #include "shading/shot/shot_images.h"
 #include "shading/shot/shot_json.h"
+#include "shading/shot/stand_in_choice.h"
 
 namespace ferry::usd {
 namespace {
@@ -102,11 +103,7 @@ class StreamReader {
     } else if (kind == "warning") {
       warnings_.warn(record.place(), record.fields()["text"].text());
     } else if (kind == "unsupported") {
-      const Json name = record.fields()["what"];
-      const std::optional<Unsupported> what = find_unsupported(name.text());
-      if (!what) name.fail("\"{:.40}\" is not known", name.text());
-      warnings_.unsupported(*what, record.place(), record.fields()["text"].text(),
-                            record.fields()["name"].text_or(""));
+      add_unsupported(record);
     } else if (kind == "error") {
       tasks_.finish();
       throw BadInput("{}: {}", record.place(), record.fields()["text"].text());
@@ -127,6 +124,7 @@ class StreamReader {
                           .roster = std::move(roster_)};
     blaming(record.place(),
             [&] { light_shapes_.give_to(imported.shot, fields["light_shapes"], warnings_); });
+    imported.shot.source_choices.assign(stand_ins_.begin(), stand_ins_.end());
     check_shot(imported.shot, record.place());
     for (const Json& layer : fields["light_paths"].elements()) add_layer(layer, imported.shot);
     std::map<std::string, Json> files;
@@ -143,6 +141,21 @@ class StreamReader {
 
  private:
   static constexpr size_t kMostTasks = 256;
+
+  void add_unsupported(const Record& record) {
+    const Json fields = record.fields();
+    const std::string kind = fields["what"].text();
+    const std::optional<Unsupported> what = find_unsupported(kind);
+    if (!what) fields["what"].fail("\"{:.40}\" is not known", kind);
+    const std::string text = fields["text"].text();
+    const std::string name = fields["name"].text_or("");
+    if (fields["is_unseen"].boolean_or(false) && !warnings_.allows(*what, name)) {
+      warnings_.warn(record.place(), text + ", but only where no ray sees it");
+      stand_ins_.insert(std::string(kStandInChoice) + kind);
+    } else {
+      warnings_.unsupported(*what, record.place(), text, name);
+    }
+  }
 
   void add_to_roster(const Record& record) {
     const Json fields = record.fields();
@@ -224,6 +237,7 @@ class StreamReader {
   Prototypes prototypes_;
   LightShapes light_shapes_;
   Roster roster_;
+  std::set<std::string> stand_ins_;
   BoundedTasks tasks_;  // Last, so that its tasks end before what they use does.
 };
 

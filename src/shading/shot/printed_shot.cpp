@@ -11,6 +11,7 @@
 #include "shading/shot/field_rules.h"
 #include "shading/shot/item_matching.h"
 #include "shading/shot/keyframes.h"
+#include "shading/shot/stand_in_choice.h"
 
 namespace ferry {
 namespace {
@@ -237,7 +238,9 @@ std::string printed_shot(Shot shot, const std::string& name) {
   shot.source_shutter_open = 0;
   shot.fog_is_an_object = true;
   if (shot.up_axis == UpAxis::kY) shot.up_axis.reset();
-  std::erase(shot.source_choices, kDriftChoice);
+  std::erase_if(shot.source_choices, [](const std::string& choice) {
+    return choice == kDriftChoice || choice.starts_with(kStandInChoice);
+  });
   if (is_animated) shot.idle_lights.clear();
   std::string text = shot_to_file_text(shot);
 

@@ -102,7 +102,7 @@ class Stream:
 
     @contextlib.contextmanager
     def unseen(self) -> Iterator[None]:
-        """For reading a prim that no ray sees. What is unsupported meanwhile is only a warning, since a shot may show the prim."""
+        """For reading a prim that no ray sees. What is unsupported meanwhile is only a warning, until a shot shows the prim."""
         outer, self.is_unseen = self.is_unseen, True
         try:
             yield
@@ -147,10 +147,7 @@ class Stream:
         asked for, and what is drawn instead. The kinds are those of ../../unsupported.h. If one control, input
         or schema is at fault, `name` is how `--allow` takes it, in the form that ../../allowance.h describes."""
         self.troubles += 1
-        if self.is_unseen:
-            self.warn(place, f"{text}, but only where no ray sees it")
-            return
-        self.write("unsupported", place=str(place), what=kind, text=text, name=name)
+        self.write("unsupported", place=str(place), what=kind, text=text, name=name, is_unseen=self.is_unseen)
 
     def warn(self, place, text):
         """For what leaves the picture as it is. Each text is given once, at the first place that has it."""

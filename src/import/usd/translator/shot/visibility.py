@@ -87,13 +87,19 @@ class Visibility:
         return "visible" in _keys_of(_unblocked({**self.outer, **self.values}))
 
     def under(self, context: Context, prim: Usd.Prim, authored: list[str]) -> "Visibility":
-        own = {}
+        own, varying = {}, {}
         for name, values in _arrays_of(context, prim, authored).items():
             if len(set(values)) == 1:
                 own[name] = values[0]
             elif values and prim.IsA(UsdGeom.Gprim):
                 own[VARYING] = name
-        return self.given(own, prim.GetPath())
+            elif values and prim.IsA(UsdGeom.PointInstancer):
+                varying[name] = values
+        shared = self.given(own, prim.GetPath())
+        # Each instance overrules these values. Until then, the prototypes count as seen if any instance is.
+        rows = dict.fromkeys(zip(*varying.values(), strict=False)) if shared.hides_from_all else ()
+        instances = (shared.given(dict(zip(varying, row, strict=True)), prim.GetPath()) for row in rows)
+        return next((one for one in instances if not one.hides_from_all), shared)
 
     def for_prototype(self) -> "Visibility":
         return Visibility(outer={**self.outer, **self.values})

@@ -1,0 +1,43 @@
+#include "render/stand_ins.h"
+
+#include <fmt/format.h>
+
+#include <map>
+
+#include "base/error.h"
+#include "base/utf8.h"
+#include "scene/name_pattern.h"
+#include "shading/shot/stand_in_choice.h"
+
+namespace ferry {
+
+void refuse_shown_stand_ins(const Shot& scenes, const Shot& shot, const std::string& source) {
+  std::vector<std::string_view> kinds;
+  for (const std::string_view choice : scenes.source_choices) {
+    if (choice.starts_with(kStandInChoice)) kinds.push_back(choice.substr(kStandInChoice.size()));
+  }
+  if (kinds.empty()) return;
+
+  std::map<std::string, bool> is_shown;
+  for (const ObjectSetting& object : scenes.objects) {
+    if (object.visible == false) is_shown[object.name] = true;
+  }
+  for (const ObjectSetting& object : shot.objects) {
+    if (!object.visible) continue;
+    const NamePattern pattern(object.name);
+    for (auto one = is_shown.lower_bound(pattern.prefix());
+         one != is_shown.end() && one->first.starts_with(pattern.prefix()); ++one) {
+      if (pattern.matches(one->first)) one->second = *object.visible;
+    }
+  }
+  for (const auto& [name, shown] : is_shown) {
+    if (!shown) continue;
+    throw BadInput(
+        "{}: shows {:.200}, which the scene's file hides from every ray, and Ferry cannot render "
+        "all of those hidden shapes as the file asks. To go on all the same, read the file again "
+        "with --allow {:.200}",
+        source, as_plain_text(name), as_plain_text(fmt::to_string(fmt::join(kinds, ","))));
+  }
+}
+
+}  // namespace ferry

@@ -1,0 +1,50 @@
+"""A shape that no ray sees may be drawn as a stand-in only while nothing shows it."""
+
+import json
+
+from usd_front import SKY, FrontTest, card
+from usd_stages import bound, material, prim
+
+UNSEEN = "int primvars:arnold:visibility = 0"
+TOON = material("toon", "arnold:toon")
+
+
+class Shots(FrontTest):
+    def setUp(self):
+        super().setUp()
+        self.stage = self.front(SKY, TOON, card("wall"), card("helper", bound("/toon"), UNSEEN))
+
+    def render(self, scene, *objects, keys=None):
+        """The command, with a shot that shows or hides those objects."""
+        shot = keys or {"objects": [{"name": name, "visible": visible} for name, visible in objects]}
+        return ["render", scene, "--shot", self.write("shot.json", json.dumps(shot)), "--spp", 1, "--resolution", "8x8", "-o", "out.exr"]
+
+    def test_a_shot_that_shows_a_stand_in_is_refused(self):
+        self.ferry("bake", self.stage, "-o", "baked")
+        for scene, name in ((self.stage, "/helper"), ("baked", "/helper"), ("baked", "/h*"), ("baked", "*")):
+            self.assert_fails(self.render(scene, (name, True)), "shows /helper", "--allow renderer-nodes")
+
+    def test_a_print_that_no_longer_hides_it_is_refused(self):
+        printed = self.shot(self.stage)
+        self.assertNotIn("source_choices", printed)
+        self.ferry(*self.render(self.stage, keys=printed))
+        self.assert_fails(self.render(self.stage, keys=printed | {"objects": []}), "shows /helper")
+
+    def test_it_is_shown_if_that_is_allowed(self):
+        self.ferry(*self.render(self.stage, ("/helper", True)), "--allow", "renderer-nodes")
+
+    def test_a_shot_may_show_what_is_sound(self):
+        self.ferry(*self.render(self.stage, ("*", False), ("/wall", True)))
+        self.ferry(*self.render(self.stage, ("*", True), ("/helper", False)))
+        self.ferry(*self.render(self.front(SKY, card("helper", UNSEEN)), ("/helper", True)))
+
+
+class Instancers(FrontTest):
+    def crowd(self, masks):
+        own = f'int[] primvars:arnold:visibility = {masks} (interpolation = "vertex")'
+        layout = "rel prototypes = </set/crowd/extra>", "int[] protoIndices = [0, 0]", "point3f[] positions = [(0, 0, 0), (1, 0, 0)]"
+        return self.front(SKY, TOON, prim("Xform", "set", UNSEEN, prim("PointInstancer", "crowd", own, *layout, card("extra", bound("/toon")))))
+
+    def test_an_instance_that_overrules_its_hidden_group_is_judged(self):
+        self.assert_fails(["shot", self.crowd([0, 255])], "--allow renderer-nodes")
+        self.shot(self.crowd([0, 128]))
