@@ -112,7 +112,7 @@ class Documents(FrontTest):
             self.document(element("constant", "tint", kind, port("value", kind, value=text)), glow(nodename="tint"))
 
         for kind, text in (
-            *(("float", text) for text in ("0,5", "0.5 0.7", "0.5.1", "50%", "1e", "1/2")),
+            *(("float", text) for text in ("0,5", "0.5 0.7", "0.5.1", "50%", "1e", "1/2", "1e39", "-1e999")),
             *(("integer", text) for text in ("1.5", "1,5", "0x10", "99999999999")),
             ("color3", "0,5, 0,5, 0,5"),
             ("color3", "1, 0.5cm, 0"),

@@ -76,6 +76,17 @@ class Lights(SwitchTest):
         group = prim("Xform", "rig", "bool primvars:arnold:invert_normals = 1", "bool primvars:arnold:matte = 1", lamp())
         self.assertEqual(len(self.shot(self.front(card("wall"), group))["lights"]), 1)
 
+    def test_an_exposure_from_a_group_is_refused(self):
+        def rig(*body):
+            return self.front(prim("Xform", "rig", "float primvars:arnold:exposure = 2", lamp(*body)))
+
+        self.assert_refused(rig(), "lights", "arnold:exposure")
+        self.shot(rig("float inputs:exposure = 2"))
+
+    def test_karmas_contributions_are_read_under_any_prefix(self):
+        as_input, as_primvar = (self.light(f'string {prefix}:karma:light:contribs = "-reflect"') for prefix in ("inputs", "primvars"))
+        self.assertEqual(as_primvar, as_input)
+
     def test_no_samples_put_a_light_out(self):
         for declaration, name in (("int primvars:", "arnold:samples"), ("float inputs:", "karma:light:samplingquality")):
             self.assertEqual(self.light(f"{declaration}{name} = 1"), self.light())

@@ -46,6 +46,14 @@ class Refused(InputTest):
                 stage = self.painted(STANDARD, "color3f base_color <- node.out", nodes=[shader("node", node, line)])
                 self.assert_refused(stage, line.split()[1])
 
+    def test_a_constant_where_only_a_connection_was_looked_for(self):
+        def stage(value):
+            image = shader("map", "arnold:image", f"float2 uvcoords = {value}")
+            return self.painted("arnold:standard_surface", "color3f base_color <- map.out", nodes=[image])
+
+        self.shot(stage((0, 0)))
+        self.assert_fails(["shot", stage((0.3, 0.3))], "uvcoords")
+
     def test_one_that_materialx_declares_is_refused_unless_it_has_its_default(self):
         def stage(value):
             metal = shader("metal", "ND_conductor_bsdf", f"bool retroreflective = {value}")

@@ -26,6 +26,7 @@ TYPES = {
 }
 NUMBER = re.compile(r"([-+]?(?:\d+\.?\d*|\.\d+)(?:[eE][-+]?\d+)?)f?")  # Shader writers add the "f" of C.
 LARGEST_INTEGER = 2**31 - 1
+LARGEST_FLOAT = 3.4028236e38  # Any number below this rounds to a finite float.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -49,6 +50,8 @@ class Constant:
         scale = self.scale / meters_per_unit if self.is_in_meters else self.scale
         numbers = [float(word[1]) * scale for word in words if word]
         if not numbers or len(numbers) < len(words) or self.kind not in TYPES:
+            return None
+        if max(map(abs, numbers)) > LARGEST_FLOAT:
             return None
         if self.kind in ("integer", "float") and len(numbers) > 1:  # Such as "0,5", with a decimal comma.
             return None

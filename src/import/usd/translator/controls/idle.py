@@ -247,6 +247,7 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
         **_all("cycles:light:", "use_diffuse use_glossy use_transmission use_scatter cast_shadow", 1),
         "arnold:radius": (0, _repeats("inputs:radius")),
         "arnold:angle": (0, _repeats("inputs:angle")),
+        "arnold:exposure": (_repeats("inputs:exposure"),),
         "arnold:normalize": (1, _repeats("inputs:normalize")),
         "arnold:format": ("latlong", _repeats("inputs:texture:format")),
         "arnold:cone_angle": (65, lambda angle, get: is_close(angle / 2, get("inputs:shaping:cone:angle"))),

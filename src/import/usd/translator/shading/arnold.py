@@ -29,7 +29,7 @@ def _component(color: Value, output: str) -> Value:
 
 
 def image(shader: Shader, output: str) -> Value:
-    if shader.is_connected("uvcoords") or shader.setting("start_channel", 0):
+    if shader.is_connected("uvcoords") or shader.constant("uvcoords", 0)[:2].any() or shader.setting("start_channel", 0):
         shader.unsupported("renderer-nodes", "an image's uvcoords and start_channel are left out")
     if shader.setting("filter") == "closest":
         shader.unsupported("textures", "the filter closest is drawn as linear")

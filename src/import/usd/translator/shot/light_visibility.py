@@ -52,7 +52,7 @@ def visibility_of(get: LightInputs, is_seen_by_default: bool) -> Visibility:
         scale = max(get(name, 1) * get.control(f"arnold:{name}", 1), 0)
         return scale if is_on and karma_includes(lobes, karmas_lobe) else 0
 
-    lobes = get("karma:light:contribs", "*")
+    lobes = get.control("karma:light:contribs", "*")
     if karma_sets_apart(lobes) and get("intensity", 1) > 0:
         get.context.unsupported(get.prim, "lights", "its karma:light:contribs cannot set sss, volume or coat apart")
     has_shadows = get.control("arnold:shadow_density", 1) > 0 and get.control("arnold:cast_shadows", True)
