@@ -399,10 +399,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Curves with too few points were dropped or shortened](short-curves-vanish.md)
 - [A sequence lost its `shutter` with its file, and long lists took quadratic time](shot-file-is-outlined-again.md)
 - [A shot file that was keyed as a whole lost its lights](shot-keyed-whole.md)
+- [A stand-in for an unseen shape reaches the picture](shot-shows-a-stand-in.md)
 - [A mesh light that shrank fiftyfold shone out of its case](shrinking-mesh-light-leaves-its-surface.md)
 - [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
 - [One artist's `shutter` changed what a pushed name meant](shutter-moves-name.md)
 - [A lamp shone through a near shade, and very bright light was cut](silent-limits.md)
+- [Three more values are dropped with exit 0](small-controls-still-dropped.md)
 - [Small parts of a large subdivision mesh were not round](small-parts-not-round.md)
 - [Plain smoke ignored `displayOpacity`, and a field named `displayColor`](smoke-ignores-display-opacity.md)
 - [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md)
