@@ -273,15 +273,18 @@ class Job:
         """A new Job that takes this finished one on to `spp` samples. `order` is as for submit."""
         return self.farm._order({"refines": self.number, "samples": spp}, **order)
 
-    def save(self, path, so_far=False, denoise=False, **ocio):
+    def save(self, path, so_far=False, denoise=False, pilot=False, **ocio):
         """Writes an .exr or a .png, once the job is done or else as it is `so_far`. For the
         best of `denoise`, submit the job with the changes {"aovs": ["albedo", "normal"]}.
         `ocio`, `ocio_display`, `ocio_view` and `ocio_space` are the options of docs/colour.md.
+        With `pilot` it writes the job's pilot picture, and raises RefusedForNow while there is none.
 
         The farm keeps sums. It takes `ferry` to develop them into the very bits of a render."""
+        so_far = so_far or pilot
         command = [self.farm.program, "preview" if so_far else "wait", str(self.info()["job"] if so_far else self.number)]
         command += ["--farm", self.farm.file, "--output", os.fspath(path)]
         command += ["--denoise"] if denoise else []
+        command += ["--pilot"] if pilot else []
         command += [f"--{name.replace('_', '-')}={value}" for name, value in ocio.items()]
         result = subprocess.run(command, stderr=subprocess.PIPE, text=True, errors="replace")
         if result.returncode == 0:

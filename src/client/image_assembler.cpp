@@ -149,8 +149,43 @@ void ImageAssembler::refresh_viewer(const pb::JobInfo& job) {
   const auto start = FarmClient::Clock::now();
   const Viewer* viewer = outputs_.viewer;
   if (viewer == nullptr || start < next_refresh_ || !viewer->has_caught_up()) return;
+  if (job.pilot() != 0 && job.least_samples() == 0 && !has_shown_pilot_) show_pilot(job.pilot());
   fetch(job, 1);
   next_refresh_ = start + 10 * (FarmClient::Clock::now() - start);
+}
+
+// Each pixel takes the colour of the pilot's pixel that covers it, and keeps its count of zero.
+void ImageAssembler::show_pilot(uint32_t number) {
+  has_shown_pilot_ = true;
+  pb::ApiRequest request;
+  request.mutable_job()->set_job(number);
+  const pb::ApiResponse response = farm_.ask_once(request);
+  if (!response.has_job()) return;
+  ImageAssembler pilot(farm_, response.job(), {});
+  if (pilot.fetch(response.job(), 1)) return;
+  const Image& small = pilot.image();
+  const auto scaled = [&](uint32_t at, int axis, uint32_t from, uint32_t to) {
+    const double in_frame = at + 0.5 - image_.overscan[axis];
+    return static_cast<uint32_t>(max(0.0, in_frame * to / from + small.overscan[axis]));
+  };
+  for (uint32_t tile = 0; tile < tiles_.count(); ++tile) {
+    if (samples_[tile] > 0) continue;
+    const PixelRect rect = tiles_.rect(tile);
+    for (const char* name : {"R", "G", "B", "A"}) {
+      const std::vector<float>& from = small.channels.at(name);
+      std::vector<float>& to = image_.channels.at(name);
+      for (uint32_t y = rect.y0; y < rect.y1; ++y) {
+        const uint32_t row =
+            clamp(scaled(y, 1, image_.height, small.height), small.window.y0, small.window.y1 - 1);
+        for (uint32_t x = rect.x0; x < rect.x1; ++x) {
+          const uint32_t column =
+              clamp(scaled(x, 0, image_.width, small.width), small.window.x0, small.window.x1 - 1);
+          to[image_.place_of(x, y)] = from[small.place_of(column, row)];
+        }
+      }
+    }
+  }
+  outputs_.viewer->show(image_, image_.window);
 }
 
 void ImageAssembler::take(const pb::TilePixels& pixels, std::span<const uint32_t> asked) {

@@ -28,7 +28,7 @@ class ImageAssembler {
   // could not be had for now; nothing if all could. Throws Failure if `job` is another job.
   std::optional<std::string> fetch(const pb::JobInfo& job, uint32_t least_samples);
   // Fetches unfinished tiles too, if a viewer is ready for them; but so seldom that this takes no
-  // more than a tenth of the time.
+  // more than a tenth of the time. The job's pilot stands in for tiles that have no samples yet.
   void refresh_viewer(const pb::JobInfo& job);
   // For a tile that the caller has fetched. It is ignored unless it is intact, and among the sorted
   // `asked`. Threads may bring different tiles at once.
@@ -49,6 +49,7 @@ class ImageAssembler {
   uint32_t most_samples() const;
 
  private:
+  void show_pilot(uint32_t number);
   void check_darkness(uint32_t tile, ByteView data);
 
   FarmClient& farm_;
@@ -61,6 +62,7 @@ class ImageAssembler {
   std::optional<TiledExrWriter> exr_;
   std::vector<uint32_t> samples_;  // Of each tile that has been taken.
   FarmClient::Clock::time_point next_refresh_;
+  bool has_shown_pilot_ = false;
 };
 
 }  // namespace ferry

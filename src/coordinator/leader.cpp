@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "coordinator/stored/store_choice.h"
+#include "protocol/stages.h"
 
 namespace ferry {
 namespace {
@@ -217,6 +218,7 @@ void Leader::take_reports(Membership::Member& member, const pb::Heartbeat& heart
   }
   for (const pb::JobReport& report : heartbeat.jobs()) {
     tell_job(report.job(), [&](Job& job) {
+      if (is_a_pilot(job_number(report.job()))) return job.hear_of_pilot(worker, report);
       job.hear(worker, report);
       if (job.is_open() && job.image().is_for_the_store()) take_packs(worker, report);
     });
@@ -237,9 +239,10 @@ void Leader::take_packs(WorkerNumber worker, const pb::JobReport& report) {
   }
 }
 
+// `id` is that of any stage. A job checks its pilot's id itself.
 void Leader::tell_job(JobId id, const std::function<void(Job&)>& tell) {
-  const auto job = board_.jobs().find(job_number(id));
-  if (job == board_.jobs().end() || job->second.id() != id) return;
+  const auto job = board_.jobs().find(owner_of(job_number(id)));
+  if (job == board_.jobs().end() || (!is_a_pilot(job_number(id)) && job->second.id() != id)) return;
   const bool may_have_been_done = job->second.may_be_done();
   tell(job->second);
   if (job->second.may_be_done() && !may_have_been_done) review_jobs_soon();

@@ -56,9 +56,12 @@ struct LeaderParts {
 
   // A job of one tile, which etcd is taken to have already.
   Job& add_job(const std::string& artist, uint32_t samples = 16) {
+    return add_job(artist, Shot{.width = kTileSide, .height = kTileSide, .samples = samples});
+  }
+  Job& add_job(const std::string& artist, const Shot& shot) {
     pb::SubmitRequest request;
     request.set_artist(artist);
-    request.set_shot(shot_to_json({.width = kTileSide, .height = kTileSide, .samples = samples}));
+    request.set_shot(shot_to_json(shot));
     pb::JobRecord record = new_job_record(request, scene().record());
     record.set_number(static_cast<uint32_t>(jobs.size() + 1));
     record.set_id(new_job_id(record, context.farm.id()));

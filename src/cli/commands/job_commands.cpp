@@ -20,20 +20,29 @@ struct JobOptions {
 };
 
 void preview(const JobOptions& options, const std::string& output,
-             const FinishingOptions& finishing) {
+             const FinishingOptions& finishing, bool wants_pilot) {
   check_writable(numbered(output, std::nullopt));
   finishing.check(output);
   FarmClient farm = options.farm.connect();
-  const pb::JobInfo job = look_up_job(farm, options.job);
+  pb::JobInfo job = look_up_job(farm, options.job);
   // A job that another has replaced keeps its samples, to compare with that one's.
   const bool was_replaced = job.superseded_by() != 0 || job.restarted_as() != 0;
   if (!was_replaced || job.progress() == 0) check_not_abandoned(job);
   if (job.restarted_as() != 0) print_note("note: job {} was {}.\n", job.job(), job.reason());
+  const bool is_pilot = wants_pilot && job.pilot() != 0;
+  if (is_pilot) job = look_up_job(farm, job.pilot());
+  if (wants_pilot && job.least_samples() == 0)
+    throw RefusedForNow("job {} has no pilot picture yet", options.job);
   ImageAssembler assembler(farm, job, {});
   if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
   }
   finishing.write(assembler.image(), output);
+  if (is_pilot) {
+    const PixelRect window = assembler.shot().window();
+    return print_note("Wrote {}: the pilot picture, {}x{} at {} spp.\n", output, window.width(),
+                      window.height(), job.samples());
+  }
   print_note("Wrote {}: its tiles have from {} to {} of {} spp.\n", output,
              assembler.least_samples(), assembler.most_samples(), job.samples());
 }
@@ -120,12 +129,17 @@ void add_preview_command(CLI::App& program) {
   CLI::App& command = *program.add_subcommand("preview", "Fetch a job's image as it is so far");
   add_job_argument(command, options->job)->required();
   add_image_option(command, *output)->required();
+  const CLI::Option* pilot = command.add_flag("--pilot")->description(
+      "Fetch the tiny picture that a large frame begins with, or else a preview that is whole");
   finishing->add_to(command);
   options->farm.add_to(command);
   command.footer(
       "The channel `samples` has each pixel's count. Where that is N, the pixel equals that of\n"
-      "`ferry render --spp N`. While a lost tile is traced again, it exits 75.");
-  command.callback([options, output, finishing] { preview(*options, *output, *finishing); });
+      "`ferry render --spp N`. While a lost tile is traced again, it exits 75.\n"
+      "With --pilot it also exits 75 until there is a picture of the whole frame.");
+  command.callback([options, output, finishing, pilot] {
+    preview(*options, *output, *finishing, !pilot->empty());
+  });
 }
 
 void add_status_command(CLI::App& program) {

@@ -43,7 +43,10 @@ Json plain_json(const google::protobuf::Message& message) {
 Json job_figures(const pb::JobInfo& job, double wall_seconds) {
   const auto since_submit = [&](double at) { return std::max(0.0, at - job.submitted_at()); };
   const pb::JobCounters& counters = job.counters();
-  Json figures = {{"first_preview_s", since_submit(job.previewed_at())},
+  const double pictured_at =
+      job.piloted_at() > 0 ? std::min(job.piloted_at(), job.previewed_at()) : job.previewed_at();
+  Json figures = {{"first_picture_s", since_submit(pictured_at)},
+                  {"first_preview_s", since_submit(job.previewed_at())},
                   {"nearly_done_s", since_submit(job.nearly_done_at())},
                   {"done_s", since_submit(job.ended_at())},
                   // With all that the client waited for besides, such as fetching the image.

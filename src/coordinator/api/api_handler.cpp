@@ -4,6 +4,7 @@
 #include "coordinator/api/access.h"
 #include "coordinator/jobs/job_requests.h"
 #include "coordinator/schedule/job_fit.h"
+#include "protocol/stages.h"
 #include "render/shot_names.h"
 #include "shading/shot/shot_json.h"
 
@@ -428,7 +429,11 @@ pb::ApiResponse ApiHandler::describe_job(uint32_t number) {
     info.set_reason(Job::describe_restart(info.restarted_as()));
     return response;
   }
-  const Job& job = board_.find(number);
+  const Job& job = board_.find_owner(number);
+  if (is_a_pilot(number)) {
+    *response.mutable_job() = job.pilot_info();
+    return response;
+  }
   *response.mutable_job() = board_.info(job, true);
   response.mutable_job()->set_etag(JobWatcher::etag_of(job));
   return response;

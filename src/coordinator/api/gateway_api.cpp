@@ -1,5 +1,7 @@
 #include "coordinator/api/gateway_api.h"
+#include "protocol/stages.h"
 #include "render/image/allowed_attribute.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -89,17 +91,20 @@ bool GatewayApi::are_final(const pb::LocateTiles& request) const {
 }
 
 pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
-  const Job& job = board_.find(request.job());
+  const Job& job = board_.find_owner(request.job());
+  const Stage& stage = job.stage_to_fetch(request.job());
+  const FilmLedger& film = stage.film();
   const auto require_fetchable = [&] {
     if (const std::string why = job.why_unfetchable(); !why.empty())
       throw Failure("job {}'s image cannot be fetched: {}", request.job(), why);
   };
   if (!job.is_readable()) require_fetchable();
-  const std::vector<uint32_t>& recorded = job.film().recorded();
+  const std::vector<uint32_t>& recorded = film.recorded();
   pb::Response response;
   pb::TileLocations& locations = *response.mutable_gateway()->mutable_tiles();
-  locations.set_job(job.id());
-  locations.set_bare_shot(job.record().bare_shot());
+  locations.set_job(stage.id());
+  locations.set_bare_shot(is_a_pilot(request.job()) ? shot_to_json(stage.shot())
+                                                    : job.record().bare_shot());
   *locations.mutable_index() = job.scene().record().index();
   locations.set_allowed(allowed_in(job.scene().record().allowed(), job.record().lacks_motion()));
   if (!request.worker().empty()) {
@@ -115,15 +120,15 @@ pb::Response GatewayApi::tile_locations(const pb::LocateTiles& request) const {
     pb::TileLocations::Tile& location = *locations.add_tiles();
     location.set_tile(tile);
     location.set_samples(recorded[tile]);
-    std::vector<WorkerNumber> holders = job.film().holders(tile);
+    std::vector<WorkerNumber> holders = film.holders(tile);
     std::stable_partition(holders.begin(), holders.end(), [&](WorkerNumber one) {
       return !membership_.is_spared(one, Chore::kGateway);
     });
     for (const WorkerNumber holder : holders)
       location.add_holders(membership_[holder].record.address());
     if ((holders.size() < 2 || membership_.are_all_spared(holders, Chore::kGateway)) &&
-        job.film().is_final(recorded[tile]) && job.film().is_stored(tile)) {
-      const Address pack = job.film().address_in_store(tile);
+        film.is_final(recorded[tile]) && film.is_stored(tile)) {
+      const Address pack = film.address_in_store(tile);
       if (!pack.empty()) location.add_holders(pack);
       const std::string& trouble = context_.store.trouble;
       if (location.holders().empty() && trouble.empty())

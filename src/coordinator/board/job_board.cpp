@@ -2,6 +2,7 @@
 
 #include "coordinator/film/counts_record.h"
 #include "coordinator/jobs/job_requests.h"
+#include "protocol/stages.h"
 
 namespace ferry {
 namespace {
@@ -141,6 +142,10 @@ Job& JobBoard::find(uint32_t number) {
   if (context_.numbers.was_given(number))
     throw NotFound("job {} has expired; `ferry status` says how long images are kept", number);
   throw NotFound("the farm has no job {}", number);
+}
+
+Job& JobBoard::find_owner(uint32_t stage) {
+  return find(jobs_.contains(owner_of(stage)) ? owner_of(stage) : stage);
 }
 
 uint32_t JobBoard::latest(uint32_t number) const {

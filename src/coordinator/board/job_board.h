@@ -24,6 +24,8 @@ class JobBoard {
   // Opens the job and returns it. Throws NotFound, or NotYetKnown until workers have reported on
   // it, or Failure if its record is malformed.
   Job& find(uint32_t number);
+  // The same, but the number may also be that of a job's pilot.
+  Job& find_owner(uint32_t stage);
   // The job that renders this one's frame: itself, unless it was started again. That is known for
   // as long as the later job is kept. Throws NotYetKnown while the restart is being recorded.
   uint32_t latest(uint32_t number) const;

@@ -7,8 +7,11 @@
 #include "base/error.h"
 #include "base/hash.h"
 #include "coordinator/common/farm_state.h"
+#include "protocol/stages.h"
 
 namespace ferry {
+
+static_assert(JobNumbers::kFirst + JobNumbers::kRuns * JobNumbers::kRunLength < kPilotBit);
 
 JobNumbers::JobNumbers(Runtime& runtime, const Election::Entries& entries) : runtime_(runtime) {
   for (auto entry = entries.lower_bound(kPrefix);

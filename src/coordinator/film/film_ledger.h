@@ -34,6 +34,10 @@ class FilmLedger {
     return is_stored(tile) ? stored_->address_of(tile) : Address();
   }
 
+  // Each tile then has one keeper, and one copy is enough for `recordable`. That is for a film that
+  // no promise covers.
+  void keep_one_copy() { has_one_copy_ = true; }
+
   // The tiles of a job that is over give no copies up for the sake of any job's room. Returns true
   // if that changes what they are to have.
   bool set_over(bool is_over) {
@@ -162,7 +166,10 @@ class FilmLedger {
     std::vector<WorkerNumber> victims;
   };
 
-  Spread spread() const { return is_over_ ? membership_.spread() : membership_.spread_of_jobs(); }
+  Spread spread() const {
+    if (has_one_copy_) return {1};
+    return is_over_ ? membership_.spread() : membership_.spread_of_jobs();
+  }
   uint32_t wanted_copies() const { return static_cast<uint32_t>(spread().copies); }
   uint32_t copies_to_record() const { return min(membership_.copies(), wanted_copies()); }
   // Returns the tile's highest state among the live workers that `accepts` allows.
@@ -203,6 +210,7 @@ class FilmLedger {
   TileMoves moves_;
   bool has_moving_tiles_ = false;
   bool is_over_ = false;
+  bool has_one_copy_ = false;
   const StoredImage* stored_ = nullptr;
   std::map<uint32_t, Address> inherited_packs_;  // For the tiles that inherit from the store.
   std::set<WorkerNumber> shunned_;

@@ -67,7 +67,7 @@ void Job::offer_shot(ByteView text) {
 void Job::open() {
   if (is_open()) return;
   const auto take = [&](const Shot& bare) {
-    frame_ = std::make_unique<Stage>(context_, membership_, *this, bare,
+    frame_ = std::make_unique<Stage>(context_, membership_, *this, id(), bare,
                                      counts(film_tiles(bare.window()).count()));
   };
   try {
@@ -93,6 +93,7 @@ void Job::close() {
   FERRY_ASSERT(is_open() && can_close());
   image_.close();
   frame_.reset();
+  pilot_.reset();
   stuck_.clear();
 }
 
@@ -107,10 +108,30 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (!is_open()) return;
   if (has_new_states) note_new_states();
   frame_->hear(worker, report);
+  if (!is_piloting()) hear_of_troubles(worker, report);
+  if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure(), report.bad_input());
+}
+
+// A new leader learns from such a report that the last one gave the job a pilot.
+void Job::hear_of_pilot(WorkerNumber worker, const pb::JobReport& report) {
+  if (!pilot_ && is_open() && is_readable())
+    pilot_ = Pilot::make(context_, membership_, *this, shot());
+  if (!pilot_ || pilot_->stage().id() != report.job()) return;
+  pilot_->hear(worker, report);
+  accounts_.hear(worker, report);
+  if (is_piloting()) hear_of_troubles(worker, report);
+}
+
+void Job::hear_of_troubles(WorkerNumber worker, const pb::JobReport& report) {
   stalls_.hear(worker, report);
   stuck_.erase(worker);
   if (!report.waiting_for().empty()) stuck_.insert(worker);
-  if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure(), report.bad_input());
+}
+
+void Job::forget_worker(WorkerNumber worker) {
+  hear(worker, {});
+  if (pilot_) pilot_->hear(worker, {});
+  hear_of_troubles(worker, {});
 }
 
 void Job::note_election() {
@@ -131,7 +152,8 @@ bool Job::review(const Job* refined) {
   incidents_.review(is_tracing() && !is_ending(), intend());
   if (!is_tracing() || film().is_started()) std::string().swap(shot_text_);
   if (!has_ended()) frame_->film().review_arrears();
-  if (is_tracing()) stalls_.review(film(), accounts_.effort());
+  if (is_tracing()) stalls_.review(stage().film(), accounts_.effort());
+  if (is_piloting()) review_pilot();
   const bool has_news = frame_->review_keepers(stalls_, room_.share);
   // A keeper waits for any state that it is told to inherit, so it must hear when that has gone.
   const uint64_t refined_revision = refined != nullptr ? refined->image_.revision() : 0;
@@ -146,6 +168,12 @@ bool Job::review(const Job* refined) {
   if (records) record_counts();
   if (StoredImage* stored = image_.in_store()) review_stored_image(*stored);
   return publishes || records;
+}
+
+void Job::review_pilot() {
+  Stage& pilot = pilot_->stage();
+  const bool has_news = pilot.review_keepers(stalls_, room_.share);
+  if (has_news || pilot.is_due_to_publish()) pilot.publish(nullptr, has_news, true);
 }
 
 // An artist waits for the first preview and the last count, so those are recorded without delay.
@@ -232,6 +260,16 @@ std::vector<BlobId> Job::endangered_blobs(bool goes_on) const {
   return ids;
 }
 
+bool Job::has_begun_its_frame() const {
+  return frame_->is_traced() || frame_->was_ever_dealt() || film().is_started() ||
+         record().progress() > 0;
+}
+
+void Job::offer_a_pilot() {
+  if (!pilot_ && !has_begun_its_frame()) pilot_ = Pilot::make(context_, membership_, *this, shot());
+}
+
+// One stage is traced at a time, so a job never needs the workers' memory for two.
 void Job::set_tracing(bool tracing, std::string waiting_for) {
   FERRY_ASSERT(is_open() && (!tracing || needs_tracing()));
   waiting_for_ = std::move(waiting_for);
@@ -239,12 +277,19 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
     intend().set_started_at(context_.runtime.unix_seconds());
   // A loss that stops the job is noted before it stops.
   incidents_.review(is_tracing() && !is_ending(), intend());
-  if (is_tracing()) frame_->set_endangered(endangered_blobs(tracing));
-  if (tracing != is_tracing()) stalls_.reset();
-  frame_->set_traced(tracing);
+  if (pilot_) pilot_->review();
+  if (pilot_ && intended().piloted_at() == 0 && !is_ending() && pilot_->is_whole())
+    intend().set_piloted_at(context_.runtime.unix_seconds());
+  const bool pilots = tracing && pilot_ && pilot_->is_worth_waiting_for() && !has_begun_its_frame();
+  if (Stage& last = is_piloting() ? pilot_->stage() : *frame_; last.is_traced())
+    last.set_endangered(endangered_blobs(tracing));
+  if (tracing != is_tracing() || pilots != is_piloting()) stalls_.reset();
+  if (pilot_) pilot_->stage().set_traced(pilots);
+  frame_->set_traced(tracing && !pilots);
 }
 
 void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
+  if (pilot_) pilot_->stage().add_to_plan(worker, since, shot_text_, plan);
   frame_->add_to_plan(worker, since, shot_text_, plan);
 }
 

@@ -4,13 +4,13 @@
 #include "coordinator/blobs/blob_loss.h"
 #include "coordinator/jobs/incident_log.h"
 #include "coordinator/jobs/kept_image.h"
-#include "coordinator/jobs/stage.h"
+#include "coordinator/jobs/pilot.h"
 
 namespace ferry {
 
-// One acknowledged job, at the leader: its record, its kept image, and while it is open the stage
-// that traces its frame. The job itself decides when new counts are recorded, and holds what the
-// scheduler has decided for it.
+// One acknowledged job, at the leader: its record, its kept image, and while it is open its
+// stages, which are its frame and perhaps a pilot. The job itself decides which stage is traced and
+// when new counts are recorded, and holds what the scheduler has decided for it.
 //
 // An open job is reviewed, and is in the workers' plans. A closed job has ended, and costs no time.
 // Methods that need the shot or the film may be called only on an open job.
@@ -39,6 +39,10 @@ class Job : public RecordedJob {
   KeptImage& image() { return image_; }
   const HeldScene& scene() const { return scene_; }
   const Stage& frame() const { return *frame_; }
+  // The stage that is being traced, or else the frame.
+  const Stage& stage() const { return is_piloting() ? pilot_->stage() : *frame_; }
+  // The stage of that number, for a client. Throws RefusedForNow for a pilot that is not whole.
+  const Stage& stage_to_fetch(uint32_t number) const;
   const Shot& shot() const { return frame_->shot(); }
   const FilmLedger& film() const { return frame_->film(); }
 
@@ -50,7 +54,8 @@ class Job : public RecordedJob {
   void close();
 
   void hear(WorkerNumber worker, const pb::JobReport& report);
-  void forget_worker(WorkerNumber worker) { hear(worker, {}); }
+  void hear_of_pilot(WorkerNumber worker, const pb::JobReport& report);
+  void forget_worker(WorkerNumber worker);
   // Notes that this leader has taken the job over from another.
   void note_election();
   // Lets the job's first plans carry a small shot, which saves every worker a fetch.
@@ -70,8 +75,8 @@ class Job : public RecordedJob {
   bool review(const Job* refined);
   // Adds whatever has changed for the worker since that revision.
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
-  // Whether enough final states have been reported that every tile may have its copies.
-  bool may_be_done() const { return is_open() && film().may_be_done(); }
+  // Whether enough final states have been reported that its stage may be over.
+  bool may_be_done() const { return is_open() && stage().film().may_be_done(); }
   // Whether some state that this leader found on the workers has yet to be recorded. Clients may
   // have been shown its count, if etcd has gone back in time since.
   bool has_arrears() const { return !has_ended() && film().has_arrears(); }
@@ -82,7 +87,9 @@ class Job : public RecordedJob {
   bool needs_tracing() const;
   // The paths still to trace for the first preview, or after that for the whole image.
   uint64_t paths_awaited() const;
-  bool is_tracing() const { return is_open() && frame_->is_traced(); }
+  bool is_tracing() const { return is_open() && stage().is_traced(); }
+  // Has the job begin with a pilot, unless its frame is too small for one, or has begun.
+  void offer_a_pilot();
   // `waiting_for` is why a job that needs tracing is not being traced.
   void set_tracing(bool tracing, std::string waiting_for);
   // A job has no estimate while it has an obstacle.
@@ -111,11 +118,17 @@ class Job : public RecordedJob {
   // Returns why its whole image cannot be had however long one waits, or an empty string.
   std::string why_unfetchable() const;
   pb::JobInfo info(bool in_detail) const;
+  // Describes its pilot as a job that is done. Throws RefusedForNow unless the pilot is whole.
+  pb::JobInfo pilot_info() const;
   pb::Explanation explain() const;
 
  private:
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
+  bool is_piloting() const { return pilot_ && pilot_->stage().is_traced(); }
+  bool has_begun_its_frame() const;
+  void hear_of_troubles(WorkerNumber worker, const pb::JobReport& report);
+  void review_pilot();
   void note_new_states();
   bool may_record() const;
   bool is_time_to_record() const;
@@ -134,6 +147,7 @@ class Job : public RecordedJob {
   std::string unreadable_;  // Why this version cannot read its record, if it cannot.
   uint32_t next_try_ = 0;
   std::unique_ptr<Stage> frame_;
+  std::unique_ptr<Pilot> pilot_;
   KeptImage image_{context_, membership_, *this};
   uint64_t refined_revision_ = 0;  // That of the refined job's image, or zero if there is none.
 

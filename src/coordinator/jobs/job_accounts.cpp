@@ -1,6 +1,7 @@
 #include "coordinator/jobs/job_accounts.h"
 
 #include "protocol/api/time_spent.h"
+#include "protocol/stages.h"
 
 namespace ferry {
 namespace {
@@ -49,8 +50,8 @@ void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanatio
 
 void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (report.counters().cpu_microseconds() == 0 || summary_) return;
-  const auto [entry, is_new] =
-      accounts_.try_emplace({worker, membership_[worker].record.session()});
+  const auto [entry, is_new] = accounts_.try_emplace(
+      {worker, membership_[worker].record.session(), is_a_pilot(job_number(report.job()))});
   const auto rise = [&, &before = entry->second.counters](auto counter) {
     const uint64_t now = (report.counters().*counter)();
     return static_cast<double>(now - min(now, (before.*counter)()));
@@ -78,14 +79,17 @@ void JobAccounts::add_counters(pb::JobInfo& info) const {
   const google::protobuf::Reflection& fields = *pb::JobCounters::GetReflection();
   std::map<WorkerNumber, uint64_t> cpu;
   uint64_t peak = 0;
-  for (const auto& [session, account] : accounts_) {
+  for (const auto& [source, account] : accounts_) {
     const pb::JobCounters& counters = account.counters;
     for (int i = 0; i < pb::JobCounters::descriptor()->field_count(); ++i) {
       const auto* field = pb::JobCounters::descriptor()->field(i);
       fields.SetUInt64(&total, field,
                        fields.GetUInt64(total, field) + fields.GetUInt64(counters, field));
     }
-    cpu[session.first] += counters.cpu_microseconds();
+    // A pilot's paths would seem to be paths of the frame that were traced twice.
+    if (source.is_pilot)
+      total.set_finished_paths(total.finished_paths() - counters.finished_paths());
+    cpu[source.worker] += counters.cpu_microseconds();
     peak = max(peak, counters.peak_bytes());
   }
   total.set_peak_bytes(peak);
@@ -98,13 +102,15 @@ void JobAccounts::add_counters(pb::JobInfo& info) const {
 pb::Explanation JobAccounts::explain(const pb::JobRecord& record, uint64_t paths,
                                      const HeldScene& scene) const {
   pb::Explanation explanation;
-  std::vector<double> staging_seconds;
-  for (const auto& [session, account] : accounts_) {
+  std::map<std::pair<WorkerNumber, uint32_t>, double> staging;  // By worker and session.
+  for (const auto& [source, account] : accounts_) {
     const pb::TimeSpent& time = account.profile.time();
     add_seconds(time, 1, *explanation.mutable_time());
-    staging_seconds.push_back(time.waiting().for_scene() /
-                              max(membership_[session.first].record.threads(), 1U));
+    staging[{source.worker, source.session}] +=
+        time.waiting().for_scene() / max(membership_[source.worker].record.threads(), 1U);
   }
+  std::vector<double> staging_seconds;
+  for (const auto& entry : staging) staging_seconds.push_back(entry.second);
   add_timeline(record, std::move(staging_seconds), *explanation.mutable_timeline());
   *explanation.mutable_incidents() = record.incidents();
   pb::JobInfo totals;
@@ -117,10 +123,10 @@ pb::Explanation JobAccounts::explain(const pb::JobRecord& record, uint64_t paths
 
 void JobAccounts::add_workers(pb::Explanation& explanation) const {
   std::map<WorkerNumber, pb::Explanation::Worker> workers;
-  for (const auto& [session, account] : accounts_) {
-    pb::Explanation::Worker& worker = workers[session.first];
-    worker.set_name(membership_[session.first].record.name());
-    worker.set_is_slow(membership_.is_relieved(session.first));
+  for (const auto& [source, account] : accounts_) {
+    pb::Explanation::Worker& worker = workers[source.worker];
+    worker.set_name(membership_[source.worker].record.name());
+    worker.set_is_slow(membership_.is_relieved(source.worker));
     worker.set_rays(worker.rays() + account.counters.rays());
     worker.set_hops(worker.hops() + account.counters.hops());
     add_seconds(account.profile.time(), 1, *worker.mutable_time());
@@ -140,7 +146,7 @@ void JobAccounts::add_hot_regions(const HeldScene& scene, pb::Explanation& expla
   };
   std::map<uint32_t, Heat> by_region;
   uint64_t all_visits = 0;
-  for (const auto& [session, account] : accounts_) {
+  for (const auto& [source, account] : accounts_) {
     const pb::JobProfile& profile = account.profile;
     all_visits += profile.visits();
     for (int i = 0; i < min(profile.hot_regions_size(), profile.hot_visits_size()); ++i) {
@@ -148,7 +154,7 @@ void JobAccounts::add_hot_regions(const HeldScene& scene, pb::Explanation& expla
       Heat& heat = by_region[profile.hot_regions(i)];
       heat.region = profile.hot_regions(i);
       heat.visits += profile.hot_visits(i);
-      heat.tracers.insert(session.first);
+      heat.tracers.insert(source.worker);
     }
   }
   std::vector<Heat> hottest;

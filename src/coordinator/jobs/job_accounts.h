@@ -20,8 +20,8 @@ struct Effort {
   }
 };
 
-// Sums the workers' statistics for one job. They are kept only in memory. A new leader hears them
-// all again, except those of worker processes that have died.
+// Sums the workers' statistics for all the stages of one job. They are kept only in memory. A new
+// leader hears them all again, except those of worker processes that have died.
 class JobAccounts {
  public:
   static constexpr size_t kHotRegions = 10;
@@ -41,6 +41,13 @@ class JobAccounts {
                           const HeldScene& scene) const;
 
  private:
+  struct Source {
+    WorkerNumber worker;
+    uint32_t session;
+    bool is_pilot;
+
+    friend auto operator<=>(const Source&, const Source&) = default;
+  };
   struct Account {
     pb::JobCounters counters;
     pb::JobProfile profile;
@@ -50,7 +57,7 @@ class JobAccounts {
   void add_hot_regions(const HeldScene& scene, pb::Explanation& explanation) const;
 
   const Membership& membership_;
-  std::map<std::pair<WorkerNumber, uint32_t>, Account> accounts_;  // By worker and session.
+  std::map<Source, Account> accounts_;
   Effort effort_;
   Effort unpaid_;
   std::unique_ptr<pb::JobInfo> summary_;

@@ -1,8 +1,10 @@
 // What is said of a job: its state, and why it waits or cannot be delivered.
 
 #include "coordinator/jobs/job.h"
+#include "protocol/stages.h"
 #include "render/image/allowed_attribute.h"
 #include "render/proof.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 
@@ -148,6 +150,8 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_paths(record().pixels() * record().samples());
   info.set_inherited_paths(record().pixels() * record().inherited_samples());
   info.set_submitted_at(record().submitted_at());
+  info.set_piloted_at(intended().piloted_at());
+  if (pilot_ && pilot_->is_whole()) info.set_pilot(pilot_number(record().number()));
   info.set_previewed_at(record().previewed_at());
   info.set_nearly_done_at(record().nearly_done_at());
   info.set_ended_at(record().ended_at());
@@ -182,6 +186,36 @@ pb::JobInfo Job::info(bool in_detail) const {
   if (needs_tracing() && scene_.is_missing_blobs() && scene_.is_readable())
     info.mutable_lost_regions()->Add(scene_.lost_regions().begin(), scene_.lost_regions().end());
   accounts_.add_counters(info);
+  return info;
+}
+
+const Stage& Job::stage_to_fetch(uint32_t number) const {
+  if (!is_a_pilot(number)) return *frame_;
+  if (pilot_ && pilot_->is_whole()) return pilot_->stage();
+  throw RefusedForNow("job {} has no pilot picture now", record().number());
+}
+
+pb::JobInfo Job::pilot_info() const {
+  const Stage& pilot = stage_to_fetch(pilot_number(record().number()));
+  const pb::JobInfo frame = info(false);
+  pb::JobInfo info;
+  info.set_job(frame.pilot());
+  info.set_state(pb::JobInfo::DONE);
+  info.set_reason(fmt::format("it is the pilot picture of job {}", frame.job()));
+  info.set_progress(1);
+  info.set_artist(frame.artist());
+  info.set_scene(frame.scene());
+  info.set_scene_name(frame.scene_name());
+  if (frame.has_allowed()) info.set_allowed(frame.allowed());
+  info.set_samples(pilot.shot().samples);
+  info.set_least_samples(pilot.shot().samples);
+  info.set_paths(pilot.shot().window().area() * pilot.shot().samples);
+  info.set_submitted_at(frame.submitted_at());
+  info.set_ended_at(frame.piloted_at());
+  info.set_copies(1);
+  info.set_bare_shot(shot_to_json(pilot.shot()));
+  for (const std::string& layer : layers_of(pilot.shot())) info.add_layers(layer);
+  info.mutable_counts()->Add(pilot.film().recorded().begin(), pilot.film().recorded().end());
   return info;
 }
 

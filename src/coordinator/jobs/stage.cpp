@@ -1,5 +1,6 @@
 #include "coordinator/jobs/stage.h"
 
+#include "protocol/stages.h"
 #include "protocol/view.h"
 
 namespace ferry {
@@ -9,11 +10,12 @@ constexpr Duration kPublishPeriod = 100ms;
 
 }  // namespace
 
-Stage::Stage(LeaderContext& context, const Membership& membership, const RecordedJob& job,
+Stage::Stage(LeaderContext& context, const Membership& membership, const RecordedJob& job, JobId id,
              Shot shot, std::vector<uint32_t> counts)
     : context_(context),
       membership_(membership),
       job_(job),
+      id_(id),
       shot_(std::move(shot)),
       view_(job.record().scene() + view_of(shot_)),
       film_(membership, film_tiles(shot_.window()), shot_.samples, std::move(counts)) {
@@ -107,7 +109,7 @@ void Stage::publish(const Stage* refined, bool is_urgent, bool has_all_reports) 
   // A repair can wait for the next heartbeat of the few workers that it concerns.
   const uint64_t revision =
       is_urgent && is_traced_ ? context_.plan.stamp_urgent() : context_.plan.stamp();
-  refined_ = refined != nullptr ? refined->job_.id() : 0;
+  refined_ = refined != nullptr ? refined->id_ : 0;
   film_.publish(refined != nullptr ? &refined->film_ : nullptr, revision, is_traced_);
   if (has_all_reports) lacks_final_states_ = film_.paths_left() > 0;
   if (last_published_ == Instant{} && is_traced_) revision_ = revision;
@@ -120,7 +122,11 @@ void Stage::add_to_plan(WorkerNumber worker, uint64_t since, const std::string& 
   if (max(revision_, film_.revision_for(worker)) <= since) return;
   const pb::JobRecord& record = job_.record();
   pb::JobPlan& plan = *whole.add_jobs();
-  plan.set_job(job_.id());
+  plan.set_job(id_);
+  if (is_a_pilot(job_number(id_))) {
+    plan.set_pilot_width(shot_.width);
+    plan.set_pilot_height(shot_.height);
+  }
   plan.set_scene(record.scene());
   *plan.mutable_shot() = record.shot();
   if (revision_ > since) {

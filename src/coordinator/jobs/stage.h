@@ -12,9 +12,10 @@ namespace ferry {
 class Stage {
  public:
   // `shot` is a bare shot, which has no lights. `counts` are those that have been recorded.
-  Stage(LeaderContext& context, const Membership& membership, const RecordedJob& job, Shot shot,
-        std::vector<uint32_t> counts);
+  Stage(LeaderContext& context, const Membership& membership, const RecordedJob& job, JobId id,
+        Shot shot, std::vector<uint32_t> counts);
 
+  JobId id() const { return id_; }
   const Shot& shot() const { return shot_; }
   // Identifies the scene, camera and crop. Stages with the same view send their rays to the same
   // places.
@@ -55,6 +56,7 @@ class Stage {
   LeaderContext& context_;
   const Membership& membership_;
   const RecordedJob& job_;
+  const JobId id_;
   const Shot shot_;
   const std::string view_;
   FilmLedger film_;

@@ -1,6 +1,7 @@
 #include "coordinator/schedule/scheduler.h"
 
 #include "coordinator/schedule/job_fit.h"
+#include "protocol/stages.h"
 
 namespace ferry {
 namespace {
@@ -246,11 +247,13 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
       job.set_tracing(false, waits.contains(number) ? waits.at(number) : no_room_at(place));
       continue;
     }
+    if (!places_[place].is_brief || context_.options.pilots_small_frames) job.offer_a_pilot();
     job.set_tracing(true, "");
     starts_.try_emplace(number,
                         Start{job.accounts().effort().thread_seconds, job.film().progress()});
-    lineup.push_back(number);
-    if (places_[place].is_brief) brief.push_back(number);
+    const uint32_t stage = job_number(job.stage().id());
+    lineup.push_back(stage);
+    if (places_[place].is_brief || is_a_pilot(stage)) brief.push_back(stage);
     size_t& first = first_places.try_emplace(job.record().scene(), place).first->second;
     if (places_[first].is_brief && !places_[place].is_brief) first = place;
   }
@@ -258,12 +261,15 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
     if (first_places.contains(id)) scene.set_view(line_[first_places.at(id)]->frame().view());
     scene.set_traced(first_places.contains(id));
   }
+  // A pilot is a small part of its job's work, and its frame waits for it.
+  std::ranges::stable_partition(lineup, is_a_pilot);
   if (lineup == lineup_ && brief == brief_) return;
   lineup_ = std::move(lineup);
   brief_ = std::move(brief);
   lineup_revision_ = context_.plan.stamp_urgent();
-  std::erase_if(starts_,
-                [&](const auto& start) { return !std::ranges::count(lineup_, start.first); });
+  std::erase_if(starts_, [&](const auto& start) {
+    return !std::ranges::count(lineup_, start.first, owner_of);
+  });
 }
 
 // A job that has had real work runs until it has recorded some progress. So however slow the farm

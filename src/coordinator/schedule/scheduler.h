@@ -60,8 +60,8 @@ class Scheduler {
   double utilisation_ = 1;  // The recent share of the farm's time in use, while it had work.
   std::map<uint32_t, Start> starts_;
   std::map<std::string, Effort> effort_by_scene_;
-  std::vector<uint32_t> lineup_;
-  std::vector<uint32_t> brief_;  // The jobs of the lineup that are brief.
+  std::vector<uint32_t> lineup_;  // The numbers of the stages that are traced.
+  std::vector<uint32_t> brief_;   // Those of the lineup that are brief.
   uint64_t lineup_revision_ = 1;
 };
 

@@ -64,6 +64,7 @@ export class Grid {
 
 export class Film {
   proofs = new Map();
+  pilot;  // See pilot.js.
   #standIns = new Map();
   // For each tile that the farm would not give: why, and the time before which it is not asked for.
   #holdups = new Map();
@@ -80,7 +81,7 @@ export class Film {
   }
 
   toShow(tile) {
-    return this.proofs.get(tile) ?? this.#standIns.get(tile);
+    return this.proofs.get(tile) ?? this.pilot?.(tile) ?? this.#standIns.get(tile);
   }
 
   samplesOf(tile) {

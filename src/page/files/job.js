@@ -12,6 +12,7 @@ import {listenForKeys} from './keys.js';
 import {lookOf} from './looks.js';
 import {asErrand, keptSettings, wasDropped} from './moving.js';
 import {ObjectNames} from './object_names.js';
+import {fetchPilot} from './pilot.js';
 import {Viewer} from './viewer.js';
 
 const JOB_PERIOD_MS = 1000;
@@ -128,6 +129,10 @@ class JobView {
     const {job, film} = this.#shown;
     if (!hasImage(job)) return;
     const viewer = this.#viewer;
+    if (job.pilot > 0 && job.least_samples === 0 && film.layer === 'beauty' && !film.pilot) {
+      film.pilot = await fetchPilot(job, this.#fetching.signal);
+      this.#changeLook();
+    }
     await film.catchUp(job, viewer.tiles, viewer.step, this.#fetching.signal,
         (tile) => viewer.repaint(tile));
   }
@@ -226,7 +231,7 @@ class JobView {
         h('span', {}, most > 0 ?
             `${plural(tiles.length, 'tile')} in view, at ${least < most ? `${least} to ` : ''}` +
                 `${most} spp` :
-            hasImage(job) ? sentence(holdup ?? 'no samples to show yet') : 'There is no image'),
+            hasImage(job) ? sentence(holdup ?? (film.pilot ? 'this is the pilot picture' : 'no samples to show yet')) : 'There is no image'),
         h('span', {class: 'dim'}, this.#pointed ? this.#describePixel(this.#pointed) :
             'Scroll to zoom, drag to move, ? for keys'));
   }

@@ -201,6 +201,7 @@ std::string report_job(const pb::JobInfo& job) {
   if (job.has_allowed()) table.push_back({"Allowed", job.allowed()});
   if (job.starts_in_s() > 0) table.push_back({"Starts in", estimate(job.starts_in_s())});
   if (job.ends_in_s() > 0) table.push_back({"Ends in", estimate(job.ends_in_s())});
+  add_time("Pilot picture", job.piloted_at());
   add_time("First preview", job.previewed_at());
   add_time("Ended", job.ended_at());
   if (job.state() == pb::JobInfo::DONE) {

@@ -3,6 +3,7 @@
 #include "base/sampling/sampler.h"
 #include "base/system/activity.h"
 #include "base/system/resources.h"
+#include "protocol/stages.h"
 #include "protocol/view.h"
 #include "shading/shot/shot_json.h"
 
@@ -17,6 +18,16 @@ std::vector<pb::BlobRef> blobs_of(const pb::JobPlan& plan) {
   std::vector<pb::BlobRef> blobs(plan.images().begin(), plan.images().end());
   blobs.push_back(plan.shot());
   return blobs;
+}
+
+// The shot that this stage of its job traces.
+Shot shot_of_stage(const pb::JobPlan& plan, ByteView text) {
+  Shot shot = parse_shot(text_of(text), "the shot");
+  shot.samples = clamp(plan.samples(), shot.samples, kMaxSamples);
+  if (!is_a_pilot(job_number(plan.job()))) return shot;
+  const uint32_t width = clamp(plan.pilot_width(), 1U, shot.width);
+  const uint32_t height = clamp(plan.pilot_height(), 1U, shot.height);
+  return pilot_shot(std::move(shot), width, height);
 }
 
 }  // namespace
@@ -142,8 +153,8 @@ std::vector<JobId> JobLoader::planned() const {
 
 void JobLoader::fail(JobId job, const std::string& reason) {
   if (Job* found = find(job)) {
-    context_.runtime.warn("job {} cannot be rendered: {}", LogField("job", job_number(job)),
-                          reason);
+    context_.runtime.warn("job {} cannot be rendered: {}",
+                          LogField("job", owner_of(job_number(job))), reason);
     found->failure = reason;
     on_change_(job);
   }
@@ -214,8 +225,8 @@ void JobLoader::note_fetch(Job& job, const pb::BlobRef& blob, const std::string&
   if (error.empty() && job.waiting_for == blob.id()) {
     job.waiting_for.clear();
   } else if (!error.empty() && job.waiting_for.empty()) {
-    context_.runtime.warn("job {} is waiting: {}", LogField("job", job_number(job.plan.job())),
-                          error);
+    context_.runtime.warn("job {} is waiting: {}",
+                          LogField("job", owner_of(job_number(job.plan.job()))), error);
     job.waiting_for = blob.id();
   } else {
     return;
@@ -281,17 +292,15 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
   job.is_building = true;
   // The inner error is the shot's own fault. The outer is not: memory may have run out.
   using Built = Result<LoadedJob>;
-  const auto build = [blobs = job.blobs, index = scene->index, json = blob_id(job.plan.shot()),
-                      samples = job.plan.samples(), artist = job.plan.artist()]() -> Built {
+  const auto build = [blobs = job.blobs, index = scene->index, plan = job.plan]() -> Built {
     const ScopedActivity doing(Activity::kLoading);
     const auto load = [&](const BlobId& id) {
       if (!blobs.contains(id)) throw Failure("the shot's image {} did not come with it", id.hex());
       return *blobs.at(id);
     };
     try {
-      Shot shot = parse_shot(text_of(*blobs.at(json)), "the shot");
-      shot.samples = clamp(samples, shot.samples, kMaxSamples);
-      const ViewKey view = view_key(artist, index->id(), shot);
+      Shot shot = shot_of_stage(plan, *blobs.at(blob_id(plan.shot())));
+      const ViewKey view = view_key(plan.artist(), index->id(), shot);
       return {LoadedJob{.frame = std::make_shared<const Frame>(index, std::move(shot), load),
                         .view = view}};
     } catch (const BadInput& error) {
@@ -313,9 +322,12 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
         found->loaded.view = result.value->view;
         const Shot& shot = result.value->frame->shot;
         const size_t workers = max<size_t>(context_.cluster.live_workers.size(), 1);
-        found->loaded.casts =
-            memory_.views().open(found->plan.artist(), result.value->view,
-                                 {view_of(shot), shot.window().area() * shot.samples / workers});
+        // A pilot's hits would take the room of those of its artist's frames.
+        if (!is_a_pilot(job_number(id))) {
+          found->loaded.casts =
+              memory_.views().open(found->plan.artist(), result.value->view,
+                                   {view_of(shot), shot.window().area() * shot.samples / workers});
+        }
         keep_frame(*found, result.value->frame);
       }
     }

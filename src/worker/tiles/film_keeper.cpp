@@ -1,6 +1,7 @@
 #include "worker/tiles/film_keeper.h"
 
 #include "base/system/activity.h"
+#include "protocol/stages.h"
 #include "protocol/wire/developing.h"
 
 namespace ferry {
@@ -18,9 +19,10 @@ constexpr int kLeastTilesARead = 4;
 FilmKeeper::FilmKeeper(const WorkerContext& context, Disk& disk,
                        std::function<void(JobId)> on_change)
     : context_(context),
-      store_(context.runtime, disk, [this, on_change = std::move(on_change)](JobId job) {
+      on_change_(std::move(on_change)),
+      store_(context.runtime, disk, [this](JobId job) {
         fetch_wanted();
-        on_change(job);
+        on_change_(job);
       }) {
   lifetime_.every(context.runtime, 30s, [this] { store_.scrub(200ms); });
   lifetime_.every(context.runtime, 1s, [this] {
@@ -88,13 +90,16 @@ uint32_t FilmKeeper::progress(JobId job, uint32_t tile) const {
   return max(store_.highest(job, tile), plan != nullptr ? plan->best() : 0);
 }
 
+uint32_t FilmKeeper::highest_kept(JobId job, uint32_t tile) const {
+  return is_a_pilot(job_number(job)) ? store_.highest(job, tile) : store_.highest_synced(job, tile);
+}
+
 bool FilmKeeper::has_reached_a_goal(JobId job) {
   const auto found = films_.find(job);
   if (found == films_.end()) return false;
   Film& film = found->second;
   const auto is_there = [&](const pb::TilePlan& tile) {
-    return tile.duty() == pb::TilePlan::NONE ||
-           store_.highest_synced(job, tile.tile()) >= film.goal;
+    return tile.duty() == pb::TilePlan::NONE || highest_kept(job, tile.tile()) >= film.goal;
   };
   bool has_reached = false;
   while (film.goal <= film.samples && std::ranges::all_of(film.tiles, is_there)) {
@@ -137,6 +142,7 @@ void FilmKeeper::keep(const TileStateName& name, const TileStore::State& state) 
   const pb::TilePlan* plan = plan_of(name.job, name.tile);
   if (plan == nullptr) return;
   store_.put(name, state);
+  if (is_a_pilot(job_number(name.job))) return on_change_(name.job);
   if (const Address* partner = context_.cluster.address_of(plan->partner())) {
     pb::Envelope envelope;
     envelope.set_tile_state(state->data(), state->size());
@@ -227,6 +233,12 @@ void FilmKeeper::describe(JobId job, pb::JobReport& report) const {
   for (const TileStateName& name : store_.synced(job)) {
     report.add_tiles(name.tile);
     report.add_samples(name.samples);
+  }
+  if (!is_a_pilot(job_number(job))) return;
+  for (const uint32_t tile : own_tiles(job)) {
+    if (store_.highest(job, tile) == store_.highest_synced(job, tile)) continue;
+    report.add_tiles(tile);
+    report.add_samples(store_.highest(job, tile));
   }
 }
 

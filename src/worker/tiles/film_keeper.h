@@ -12,7 +12,8 @@ namespace ferry {
 // unit [a, b) only to the state at a, so that every sample counts once, and sends the new state to
 // the second keeper. Both keepers fetch any state that the leader says is further on than their
 // own. Neither deletes the recorded state until a later one is recorded. A job that refines another
-// starts each tile by fetching the other job's last state.
+// starts each tile by fetching the other job's last state. A pilot's states count as kept at once,
+// and any others only when they are synced.
 class FilmKeeper {
  public:
   FilmKeeper(const WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change);
@@ -71,6 +72,7 @@ class FilmKeeper {
   };
 
   const pb::TilePlan* plan_of(JobId job, uint32_t tile) const;
+  uint32_t highest_kept(JobId job, uint32_t tile) const;
   void keep(const TileStateName& name, const TileStore::State& state);
   uint64_t bytes_a_read() const;
   void start_reads();
@@ -83,6 +85,7 @@ class FilmKeeper {
   void receive_for(JobId job, JobId asked_for, ByteView state);
 
   const WorkerContext& context_;
+  const std::function<void(JobId)> on_change_;
   TileStore store_;
   std::map<JobId, Film> films_;
   std::set<Want> wanted_;  // Tiles that may have a better state elsewhere.

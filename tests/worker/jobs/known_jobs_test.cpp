@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/stages.h"
+
 namespace ferry {
 namespace {
 
@@ -25,6 +27,23 @@ TEST(KnownJobs, KeepsAnUnlistedJobForAsLongAsEtcdMayHaveForgottenIt) {
   list.add_added(job(6));
   EXPECT_THAT(jobs.apply(list).expired, ElementsAre(job(6, 99)));
   EXPECT_THAT(jobs.all(), ElementsAre(job(2), job(5)));
+}
+
+TEST(KnownJobs, KeepsAPilotWhileItsJobIsOpen) {
+  KnownJobs jobs;
+  jobs.add_stored(job(pilot_number(1)));
+  jobs.add_planned(job(pilot_number(2)));
+  pb::JobList list;
+  list.set_is_whole(true);
+  for (const uint32_t number : {1, 2}) list.add_added(job(number));
+  list.add_open(2);
+  KnownJobs::Changes changes = jobs.apply(list);
+  EXPECT_THAT(changes.closed, IsEmpty());
+  EXPECT_THAT(changes.expired, ElementsAre(job(pilot_number(1))));
+
+  changes = jobs.apply({});
+  EXPECT_THAT(changes.closed, ElementsAre(job(pilot_number(2))));
+  EXPECT_THAT(changes.expired, ElementsAre(job(pilot_number(2))));
 }
 
 TEST(KnownJobs, ClosesAJobThatIsNoLongerOpenAndKeepsItsStates) {
