@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "render/proof.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry::simulator {
 namespace {
@@ -73,6 +74,26 @@ void Artist::look_on() {
     if (exchange.response.has_job()) etag_ = exchange.response.job().etag();
   });
   if (looks_.chance(0.2f)) onlooker_.ask(&order_, web_page_request(), [](const Exchange&) {});
+}
+
+// Fetches all the tiles of the job's pilot picture, which must be exact like any others.
+void Artist::look_at_pilot(uint32_t number) {
+  pb::ApiRequest request;
+  request.mutable_job()->set_job(number);
+  onlooker_.ask(nullptr, request, [this](const Exchange& exchange) {
+    // Once the artist wants nothing more, the janitor may remove the job.
+    if (!exchange.is_ok() || is_satisfied()) return;
+    const pb::JobInfo& pilot = exchange.response.job();
+    const Shot shot = parse_recorded_shot(pilot.bare_shot(), "a pilot's shot");
+    if (!pilot_) pilot_.emplace(order_, shot.width, shot.height);
+    pb::ApiRequest fetch;
+    fetch.mutable_tiles()->set_job(pilot.job());
+    for (int tile = 0; tile < pilot.counts_size(); ++tile) fetch.mutable_tiles()->add_tiles(tile);
+    onlooker_.ask(&*pilot_, fetch, [](const Exchange& fetched) {
+      if (fetched.is_ok() && fetched.response.states_size() != fetched.request.tiles().tiles_size())
+        throw Violation("a pilot picture of {} lacks some tiles", fetched.order->key);
+    });
+  });
 }
 
 pb::ApiRequest Artist::web_page_request() {
@@ -221,6 +242,7 @@ void Artist::advance(const pb::ApiResponse& response) {
 
 void Artist::consider(const pb::JobInfo& job) {
   order_.job = job.job();
+  if (job.pilot() != 0) look_at_pilot(job.pilot());
   phase_ = random_.chance(0.4f) ? Phase::kPreview : Phase::kWatch;
   if (cancels_ && random_.chance(0.2f)) phase_ = Phase::kCancel;
   order_.is_unwanted |= phase_ == Phase::kCancel;

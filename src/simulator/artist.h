@@ -26,6 +26,7 @@ class Artist {
 
   void step();
   void look_on();
+  void look_at_pilot(uint32_t number);
   pb::ApiRequest next_request();
   pb::ApiRequest web_page_request();
   pb::TilesRequest tiles_from(uint32_t first) const;
@@ -57,6 +58,7 @@ class Artist {
   uint32_t fetched_ = 0;   // Tiles.
   std::optional<Time> paused_since_;
   std::string last_heard_;
+  std::optional<Order> pilot_;  // Once the farm has described it.
 };
 
 }  // namespace ferry::simulator

@@ -86,6 +86,10 @@ void Farm::start(Machine& machine) {
         .copies = scenario_.copies,
         .store = store_location,
         .open_store = open_store};
+    if (scenario_.has_pilots) {
+      options.pilot_width = 2 * kTileSide + 8;
+      options.pilots_small_frames = true;
+    }
     configure(options);
     node.coordinator.emplace(std::move(options), node.process, node.transport, node.metadata);
     return;

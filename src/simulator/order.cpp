@@ -1,5 +1,6 @@
 #include "simulator/order.h"
 
+#include "protocol/stages.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry::simulator {
@@ -48,6 +49,17 @@ Order::Order(std::string request_key, const Order& earlier, Random& random)
       reference(scene.index, scene.blobs, shot, files) {
   files.put(bytes_of(json));
 }
+
+// No promise says that a pilot is kept, so it counts as unwanted.
+Order::Order(const Order& frame, uint32_t width, uint32_t height)
+    : key(frame.key),
+      scene(frame.scene),
+      files(frame.files),
+      shot(pilot_shot(frame.shot, width, height)),
+      json(shot_to_json(shot)),
+      reference(scene.index, scene.blobs, shot, files),
+      job(pilot_number(frame.job)),
+      is_unwanted(true) {}
 
 std::vector<BlobId> Order::blobs() const {
   std::vector<BlobId> ids;

@@ -16,6 +16,8 @@ struct Order {
   Order(std::string request_key, const ToyScene& of, Shot wanted);
   // The same frame, as another job.
   Order(std::string request_key, const Order& earlier);
+  // The pilot picture of that frame, at this size.
+  Order(const Order& frame, uint32_t width, uint32_t height);
   // The same view, under other lights.
   Order(std::string request_key, const Order& earlier, Random& random);
 

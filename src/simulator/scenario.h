@@ -96,6 +96,7 @@ struct Scenario {
   bool is_cramped = false;
   bool has_store = false;
   bool relights = false;
+  bool has_pilots = false;
   bool is_tight = false;    // Every artist uses the grove, which nearly fills the farm.
   bool has_rivals = false;  // The artists use two scenes, which do not fit in memory together.
   bool bakes = false;       // Every other artist has the farm bake a source.
@@ -144,6 +145,9 @@ struct Variation {
   // For the ledger of room: deep queues on small, unequal and shared disks
   // (journal/one-ledger-of-room.md).
   bool cramped = false;
+  // For a job's stages: every frame begins with a pilot, however small it is
+  // (journal/job-stages.md).
+  bool pilots = false;
 };
 
 }  // namespace ferry::simulator

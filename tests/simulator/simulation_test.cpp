@@ -40,6 +40,11 @@ TEST(Simulation, SurvivesLostWorkers) {
                        {kRetry, kShortOfCopies, kCrashInWrite, kReplica, kAssignedReplica});
 }
 
+TEST(Simulation, KeepsThePromisesWhenEveryFrameBeginsWithAPilot) {
+  expect_promises_kept({.pilots = true}, 30, {kFrame, kPilot, kTakeover, kRetry});
+  expect_promises_kept({.store = true, .pilots = true}, 10, {kFrame, kPilot});
+}
+
 TEST(Simulation, SurvivesMassLossAndChurn) {
   for (const uint32_t copies : {2, 3})
     expect_promises_kept({.faults = "mass-loss,reclaim,churn", .copies = copies}, 8,

@@ -271,6 +271,7 @@ class LoadSimulation {
       pass(kStep);
     }
     report.seconds = info.ended_at() - info.submitted_at();
+    report.pilot_seconds = max(info.piloted_at() - info.submitted_at(), 0.0);
     report.preview_seconds = info.previewed_at() - info.submitted_at();
     report.hops_a_path =
         static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());

@@ -64,7 +64,8 @@ struct LoadScenario {
 
 struct FrameReport {
   std::string view;
-  double seconds = 0;  // From the submit until the job is done.
+  double seconds = 0;        // From the submit until the job is done.
+  double pilot_seconds = 0;  // Zero if it had no pilot picture.
   double preview_seconds = 0;
   uint64_t paths = 0;
   double hops_a_path = 0;

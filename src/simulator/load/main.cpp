@@ -54,12 +54,13 @@ void add_options(CLI::App& app, LoadScenario& load) {
 }
 
 void print(const std::vector<FrameReport>& reports, bool with_counters) {
-  fmt::print("{:<12}{:>9}{:>9}{:>7}{:>7}{:>14}{:>15}\n", "VIEW", "SECONDS", "PREVIEW", "IDLE",
-             "HOPS", "TRACED AGAIN", "LONGEST QUEUE");
+  fmt::print("{:<12}{:>9}{:>7}{:>9}{:>7}{:>7}{:>14}{:>15}\n", "VIEW", "SECONDS", "PILOT", "PREVIEW",
+             "IDLE", "HOPS", "TRACED AGAIN", "LONGEST QUEUE");
   for (const FrameReport& frame : reports) {
-    fmt::print("{:<12}{:9.2f}{:9.2f}{:6.0f}%{:7.2f}{:13.2f}%{:>15}\n", frame.view, frame.seconds,
-               frame.preview_seconds, 100 * frame.idle_share, frame.hops_a_path,
-               100 * frame.share_traced_again, format_size(frame.longest_queue_bytes));
+    fmt::print("{:<12}{:9.2f}{:7.2f}{:9.2f}{:6.0f}%{:7.2f}{:13.2f}%{:>15}\n", frame.view,
+               frame.seconds, frame.pilot_seconds, frame.preview_seconds, 100 * frame.idle_share,
+               frame.hops_a_path, 100 * frame.share_traced_again,
+               format_size(frame.longest_queue_bytes));
     if (with_counters) fmt::print("  {}\n", frame.counters.ShortDebugString());
   }
 }

@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "protocol/terms.h"
+#include "protocol/stages.h"
 #include "protocol/wire/tile_pixels.h"
 #include "render/proof.h"
 #include "simulator/promises/promise.h"
@@ -36,6 +36,7 @@ class Exactness final : public Promise {
         std::ranges::count(asked.tiles(), name->tile) == 0) {
       throw Violation("a tile of job {} is damaged, or is not one that was asked for", asked.job());
     }
+    truth_.sightings.note(Sighting::kPilot, is_a_pilot(asked.job()));
     truth_.sightings.note(Sighting::kPreview, name->samples < order.shot.samples);
     const Bytes expected = encode_tile_state(*name, order.reference.at(name->tile, name->samples));
     if (text_of(expected) != state) {
