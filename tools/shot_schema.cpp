@@ -11,6 +11,7 @@
 #include <regex>
 
 #include "shading/lights/light_groups.h"
+#include "shading/shot/laid_lists.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_reader.h"
@@ -65,6 +66,8 @@ void describe_shorthands(const Record& record, ObjectSchema& field) {
     for (const char* key : {"base", "$schema"}) field(key, std::string(), {});
     field("shutter", 0.0, shot_fields::kShare);
     field.json["properties"]["printed"]["type"] = "object";
+    field.json["properties"][std::string(kReplacesKey)] = {{"type", "array"},
+                                                           {"items", {{"enum", kLaidLists}}}};
   }
   if constexpr (Is<Record, AreaLight>)
     std::visit([&](const auto& shape) { describe_shorthands(shape, field); }, record.shape);
@@ -75,8 +78,11 @@ void describe_shorthands(const Record& record, ObjectSchema& field) {
   if constexpr (Is<Record, DistantLight>) field("position", Vec3d{}, {});
   if constexpr (Is<Record, RectangleShape>) field("up", Vec3d{}, {});
   if constexpr (Is<Record, MeshShape>) {
-    field("center", Vec3d{}, {-kFarthestMeshCenter, kFarthestMeshCenter});
-    field("normal", Vec3d{}, {});
+    for (const char* key : {"center", "position"})
+      field(key, Vec3d{}, {-kFarthestMeshCenter, kFarthestMeshCenter});
+    for (const char* key : {"normal", "direction", "up"}) field(key, Vec3d{}, {});
+    for (const char* key : {"inner_angle", "outer_angle"}) field(key, 0.0, {0, 180});
+    field("intensity", Rgb{}, shot_fields::kBrightness);
     field("radius", 1.0, kMeshRadius);
   }
   if constexpr (Is<Record, EnvironmentLight>) field("rotation", 0.0, {-360, 360});

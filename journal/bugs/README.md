@@ -12,11 +12,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [A worker that is sent SIGTERM trusts a store that has failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
-- [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
 ## Fixed: lost data
@@ -68,8 +66,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md)
 - [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md)
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
+- [A double click removed two snapshots](live-double-click-removes-two.md)
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md)
 - [Add, Delete, Duplicate and a camera move lost keys](live-edits-lose-keys.md)
+- [A final that waited for the farm lost the edits that came after it](live-final-holds-up-edits.md)
+- [A `ferry live` that was killed lost the page's changes](live-killed-loses-edits.md)
 - [Blockers, and doors, merged as one value](live-merges-blockers-whole.md)
 - [`ferry live` overwrote the last session's unsaved changes](live-overwrites-unsaved.md)
 - [In `ferry live`, an emitter that went back to its group did not bring back all of the group's setting](live-regroup-and-back-loses-keys.md)
@@ -93,6 +94,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Workers with notice left at once if the disks that stayed were full](notice-beside-a-full-disk.md)
 - [Workers with notice left at once if the last one was restarting](notice-during-a-restart.md)
 - [A worker with notice left early if it was cut off, hung or without a leader](notice-is-given-up-early.md)
+- [A worker that was sent SIGTERM trusted a store that had failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
 - [After a restore, a worker of the old farm undoes what the new one has acknowledged](old-worker-undoes-push-after-restore.md)
 - [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
 - [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
@@ -143,7 +145,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`--allow motion` for a shot's shutter left no `ferry:allowed`](allowed-shutter-leaves-no-trace.md)
 - [Anisotropic plastic gained energy, and anisotropic glass lost most of it](anisotropy-breaks-energy.md)
 - [The API took an override of a material that the scene lacked, and changed nothing](api-ignores-unknown-material.md)
+- [Applied schemas that change a picture are dropped](applied-schemas-are-dropped.md)
 - [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
+- [Arnold's rendering space was ignored](arnold-rendering-space-was-ignored.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
 - [A leader on a former copy of the store acknowledged a backup that was only there](backup-goes-to-a-former-copy.md)
 - [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
@@ -170,6 +174,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Panes counted as scatterings, and so were clamped and used up bounces](clamp-dims-view-through-panes.md)
 - [A light just behind a clear one was counted twice](clear-twin-counted-twice.md)
 - [A camera's clipping planes were ignored](clipping-ignored.md)
+- [`--aovs closest_motion` gave no vectors for an animated file](closest-motion-lacked-its-vectors.md)
 - [A coat over metal was up to 1.8 times too bright](coat-over-metal-too-bright.md)
 - [A smooth coat followed the normal map of its base](coat-takes-base-normal-map.md)
 - [A saturated texture under a pbrt coat was too saturated](coated-textures-too-saturated.md)
@@ -186,6 +191,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Some glows still turn the default lights on or off wrongly](default-lights-misjudge-some-glows.md)
 - [`--denoise` darkened narrow crops](denoised-pixel-goes-black.md)
 - [`--denoise` spoiled an image's edges, and left noise in narrow crops](denoiser-spoils-edges.md)
+- [A depth that asked for the closest sample was a mean](depth-ignored-its-closest-filter.md)
 - [`ferry diff` passed files that differ](diff-passes-different-files.md)
 - [Dim lights in Blender's glTF files were 683 times too bright](dim-blender-lights.md)
 - [The doctor called an etcd member down just after `ferry farm up`](doctor-after-farm-up.md)
@@ -196,6 +202,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The doctor passes a coordinator that cannot start](doctor-passes-nodes-that-cannot-start.md)
 - [The doctor tries the store only from the leader](doctor-passes-unreachable-store.md)
 - [`link/../x` was taken for another file](dots-after-a-link.md)
+- [Every render layer has the fog](every-layer-has-the-fog.md)
+- [Every level of detail is drawn at once](every-level-of-detail-is-drawn.md)
 - [A set that only glows got the default lights while the glow was off](faded-glow-turns-default-lights-on.md)
 - [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
 - [A far camera saw a glowing surface through what covered it](far-camera-sees-through-covers.md)
@@ -235,6 +243,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A mesh light in a group ignored what was said of its object](grouped-mesh-light-ignores-its-object.md)
 - [A spot that grows within the shutter keeps its first power](growing-spot-keeps-its-first-power.md)
 - [What grew within the shutter kept the form that it began with](growing-surfaces-keep-their-first-form.md)
+- [The camera in an EXR's header is not the picture's](header-loses-the-clipping-planes.md)
 - [Displacement read the wrong channel, and float images lost their sign](height-and-normal-channels.md)
 - [A camera that a shot holds still keeps the blur of the stage's move](held-camera-keeps-its-blur.md)
 - [A light that a shot holds still keeps its streak](held-light-keeps-its-streak.md)
@@ -244,6 +253,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A glTF camera under a hidden node was passed over](hidden-gltf-camera.md)
 - [A frame that hid a payload cut to another camera](hidden-payload-changes-the-camera.md)
 - [Lights that were switched off in a payload turned the default lights on](hidden-payload-gets-default-lights.md)
+- [One holdout uncovers a stage's hidden cards](holdout-unhides-the-stages-cards.md)
 - [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md)
 - [With a closed shutter, instances are not matched by their `ids`](ids-unmatched-with-closed-shutter.md)
 - [The colour space, wrap or path of an image was misread](image-spaces-misread.md)
@@ -287,6 +297,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry live` kept an old sky](live-keeps-old-sky.md)
 - [`ferry live` gave a deleted light's changes to a new one in its place](live-knows-lights-by-place.md)
 - [`ferry live` lost control of a mesh light whose object was given a group](live-loses-a-regrouped-mesh-light.md)
+- [`ferry live` kept the old picture when a sublayer was saved](live-misses-a-sublayer.md)
 - [A click on a holdout in `ferry live` found "the sky"](live-pick-misses-holdout.md)
 - [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
 - [`ferry live` ignored an edited `shutter` and a saved source](live-reads-its-source-once.md)
@@ -301,6 +312,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`geomcolor` ignores its `index`](materialx-later-geomcolor-is-the-first.md)
 - [An override of a node in a .mtlx file is lost](materialx-node-override-lost.md)
 - [Some MaterialX nodes gave other values than MaterialX's own library](materialx-nodes-differ.md)
+- [A number in a .mtlx file is read in part](materialx-numbers-read-in-part.md)
 - [What Ferry does not read of a .mtlx file passes in silence](materialx-unread-parts-pass.md)
 - [A volume's material in a .mtlx file is lost](materialx-volume-material-lost.md)
 - [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
@@ -375,6 +387,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A save of the shot file in mid-sequence changed the later frames](sequence-rereads-shot.md)
 - [A sequence took up a new layer that hid one on the search path](sequence-takes-up-a-new-layer.md)
 - [Links after the sixteenth were dropped, and a link to a part was widened to its instance](seventeenth-link-lights-everything.md)
+- [A shader's inputs in a USD layer are not checked](shader-inputs-pass-unread.md)
 - [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md)
 - [`--threads` decided whether an instancer was seen](shared-prototype-takes-first-visibility.md)
 - [A sharp frame of a stage with no shutter has no motion vectors](sharp-frame-has-no-vectors.md)
@@ -397,6 +410,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A minute mesh within 1,024 of its prototype's zero was rounded away](speck-near-prototypes-zero.md)
 - [Smoke with its velocity in three grids is sharp](split-velocity-fields-ignored.md)
 - [A USD stage baked to another scene for each number of cores](stage-depends-on-cores.md)
+- [A stage's ray depths were dropped](stage-ray-depths-were-dropped.md)
 - [The queue showed another job's thumbnail](stale-thumbnail.md)
 - [An anisotropic standard surface was much smoother than MaterialX's](standard-surface-anisotropy-too-smooth.md)
 - [A still with no time did not blur its shot's keys](still-does-not-blur-its-keys.md)
@@ -468,6 +482,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A nest that was both wide and large was misplaced](wide-nest-is-misplaced.md)
 - [A rectangle that widens within the shutter also widens its cone](widening-light-widens-its-cone.md)
 - [What an importer could not render ended in exit 0](wrong-pictures-exit-0.md)
+- [A Z-up stage has the defaults of a Y-up one](z-up-stage-has-y-up-defaults.md)
 
 ## Fixed: security
 
@@ -684,6 +699,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A drained worker went back to draining again and again](drained-worker-flips.md)
 - [A drained worker that was left running stopped all collection](drained-worker-stops-collection.md)
 - [An emptied failure domain still counted as full](emptied-domain-still-counts-as-full.md)
+- [A scene with no geometry rendered with no word](empty-scene-says-nothing.md)
 - [Empty tables took all of a small worker's room for hits](empty-tables-take-the-room-for-hits.md)
 - [`ferry explain` blames regions and memory for a bad network](explain-names-the-wrong-limit.md)
 - [A studio's type that falls back to a USD shape was refused](fallback-shape-refused.md)
@@ -723,6 +739,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The lights of instances change their name when the first instance is hidden](instanced-lights-change-their-name.md)
 - [A large point instancer took twice `--memory`](instancer-exceeds-memory.md)
 - [Of several stuck jobs, only the first said why](job-behind-a-stall-has-no-reason.md)
+- [Karma's albedo and Cryptomatte were refused](karma-stock-layers-were-refused.md)
 - [Keys that the guide allows stopped a sequence after its first frame](keys-refused-in-mid-sequence.md)
 - [Some harmless attributes of other renderers were refused](labels-for-renderers-are-refused.md)
 - [`ferry render` passes a `--memory` that has no room for the image, and says nothing](large-frame-passes-memory.md)
@@ -840,6 +857,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
+- [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
 - [`ferry submit FILE` refused a camera that stood at zero or above it](submit-refuses-sound-shot.md)
 - [A submit waits for a frozen worker](submit-waits-for-a-frozen-worker.md)
 - [While the store is down, the next try cancels a frame that was delivered](supersede-cancels-a-delivered-frame.md)
@@ -861,8 +879,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An image could expire early after records had been taken back](two-jobs-share-an-ending.md)
 - [A sound text PLY file with no final newline was refused](unended-ply-refused.md)
 - [A shot that named no object of its scene was acknowledged, and then failed](unknown-object-is-acknowledged.md)
+- [A render pass that nobody named refused its stage](unnamed-render-pass-was-refused.md)
 - [A glTF animation that was left out was refused as `motion`](unplayed-gltf-animation-is-refused.md)
 - [A source that could not be pushed blocked Save](unpushed-source-blocks-save.md)
+- [A shape that no ray sees is refused for its material](unseen-shapes-are-refused.md)
 - [A viewer could not fetch a Cryptomatte that was too wide for a band](viewer-cannot-fetch-wide-cryptomatte.md)
 - [`ferry render` passes `--memory` with a volume that is larger than that](volume-passes-memory.md)
 - [`--vouch` by root said that it had worked, and the farm stayed down](vouch-as-root-does-nothing.md)

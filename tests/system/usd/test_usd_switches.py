@@ -180,7 +180,7 @@ class NothingToActOn(SwitchTest):
             ("string arnold:ignore_list", '"skydome_light"'),
             ("string arnold:usdlux_version", '"None"'),
             ("string ri:hider:type", '"bake"'),
-            ("int moonray:sceneVariable:max_glossy_depth", 0),
+            ("int moonray:sceneVariable:max_presence_depth", 0),
             ("bool omni:rtx:shadows:enabled", 0),
         ):
             with self.subTest(declaration):
@@ -194,6 +194,15 @@ class NothingToActOn(SwitchTest):
 
         self.shot(stage("arnold:imager_denoiser_oidn"))
         self.assert_refused(stage("arnold:imager_exposure"), "outputs", "arnold:driver_exr:input")
+
+
+class Integrators(SwitchTest):
+    def test_one_that_the_settings_point_to_must_trace_paths(self):
+        def stage(kind):
+            return self.front(card("wall"), prim(kind, "integrator"), settings("rel ri:integrator = </integrator>"))
+
+        self.shot(stage("PxrPathTracer"))
+        self.assert_refused(stage("PxrOcclusion"), "outputs", "ri:integrator")
 
 
 class AllowingByName(SwitchTest):

@@ -6,6 +6,7 @@ from collections.abc import Iterable
 
 from pxr import Gf, Sdf, Usd, UsdGeom
 
+from composition.applied_schemas import refuse_back_plates
 from composition.animation import corners_within, varying_attributes
 from composition.hidden import loads_as_instance
 from composition.traversal import normalized
@@ -149,7 +150,7 @@ class Framing:
 
     def _needs_vectors(self) -> bool:
         request = self._context.request
-        return request.needs_vectors or ("motion" in self._settings.shot_keys["aovs"] and not request.forgoes_vectors)
+        return request.needs_vectors or (self._settings.has_vectors and not request.forgoes_vectors)
 
     def _is_sharp(self) -> bool:
         return bool(self._settings.get("disableMotionBlur") or self._settings.get("instantaneousShutter"))
@@ -159,10 +160,9 @@ class Framing:
         pixel_aspect = self._settings.get("pixelAspectRatio", 1)
         if not min(pixel_aspect, *resolution or (1,)) > 0:
             raise StageError("its render settings: resolution and pixelAspectRatio must be positive")
+        axis = {"up_axis": "z"} if UsdGeom.GetStageUpAxis(self._context.stage.usd) == "Z" else {}
         if not self.has_camera:
-            is_z_up = UsdGeom.GetStageUpAxis(self._context.stage.usd) == "Z"
-            camera = {"up": [0, 0, 1], "look_at": [0, 1, 0]} if is_z_up else {}
-            return {"camera": camera | {"pixel_aspect": pixel_aspect}} | (
+            return axis | {"camera": {"pixel_aspect": pixel_aspect}} | (
                 self._window_keys(*resolution) if resolution else {}
             )
         prim = self._prim()
@@ -173,7 +173,7 @@ class Framing:
             if policy == "adjustPixelAspectRatio":
                 pixel_aspect = across / high * height / width
             camera = self._camera_keys(prim, policy, pixel_aspect * width / height)
-            return {"camera": camera | {"pixel_aspect": pixel_aspect}} | self._window_keys(width, height)
+            return axis | {"camera": camera | {"pixel_aspect": pixel_aspect}} | self._window_keys(width, height)
 
     def _prim(self) -> Usd.Prim:
         prim = self._context.stage.find(self._path)
@@ -186,6 +186,7 @@ class Framing:
         is_orthographic = context.get(prim, "projection") == "orthographic"
         near, far = self._clipping(prim)
         refuse_own_controls(context, prim, CAMERA)
+        refuse_back_plates(context, prim, is_in_use=True)
         behind = min(near, 0) if is_orthographic else 0  # Such a camera sees what is behind it.
 
         aperture = _aperture_at(prim, context.time)
