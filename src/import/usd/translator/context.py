@@ -2,7 +2,6 @@
 
 import contextlib
 import copy
-import dataclasses
 from collections.abc import Callable, Iterable, Iterator
 from typing import Any, NamedTuple
 
@@ -10,19 +9,8 @@ import numpy
 from pxr import Sdf, Usd, UsdGeom
 
 from composition.samples import SHAPING, value_at_frame, value_near
+from findings import Findings
 from shutter import Shutter
-
-
-@dataclasses.dataclass
-class PassedBy:
-    """Prims that only other frames show, and whose materials have yet to claim their names. See shot/namesakes.py."""
-
-    paths: list[str] = dataclasses.field(default_factory=list)  # In the order of the walk.
-    clear: int = 0  # So many of the first are known to have no glass that absorbs.
-
-    def take(self) -> list[str]:
-        paths, self.paths, self.clear = self.paths, [], 0
-        return paths
 
 
 class Refusal(NamedTuple):
@@ -43,19 +31,18 @@ class Context:
         self.time = stage.time
         self.instant = stage.time  # At which points, sizes and poses are read.
         self.shutter = lambda: Shutter(stage.time.GetValue())
-        self.uses_shutter = False
         self.request = request
         self.renders_in_acescg = False
-        self.has_lighting = False  # A light, though it may give nothing at this frame.
-        self.hidden = set()  # The paths of prims that are hidden now, and may show at another frame.
-        self.passed_by = PassedBy()
         self.before_naming: Callable[[Iterable[object]], None] = lambda _: None
-        self.has_lamp = False  # A surface that is brighter than white at some frame.
-        self.spare_cameras = set()  # The paths of those that the walk passes by, and of hidden prims that may hold some.
-        self.subjects: set[str] = set()  # All that the shown prims are, in the words of controls/idle.py.
         self.waiting_refusals: list[tuple[str, Refusal]] = []
         self._read: set[Sdf.Path] | None = None
         self._refuses = True
+
+    @property
+    def findings(self) -> Findings:
+        """Those of what is being read, or of the whole stage once the walk is over."""
+        findings: Findings = self.stage.findings
+        return findings
 
     @contextlib.contextmanager
     def recording(self) -> Iterator[set[Sdf.Path]]:
@@ -87,7 +74,7 @@ class Context:
         if not attribute.ValueMightBeTimeVarying():
             value = attribute.Get(self.time)
         else:
-            self.stage.is_animated = True
+            self.findings.is_animated = True
             plain = attribute.GetAttr() if isinstance(attribute, UsdGeom.Primvar) else attribute
             if self.instant is not self.time and attribute.GetName() in SHAPING:
                 value = value_near(plain, self.time.GetValue(), self.instant.GetValue())

@@ -52,8 +52,9 @@ class SceneWriter(ItemWriter):
         self._traversal = traversal
         self._looks = Looks(context, self._primvars, binding_purposes)
         self._prototypes = {}  # By key.
+        self._found_in_writing = {}  # By key.
         self._last_read = {}  # By identity and inherited binding.
-        self._known = {}  # By those, and the values of the primvars that it read.
+        self._known = {}  # By those, and the values of the primvars that it read. Each comes with its findings.
         self._identities = {}
         self._collections = CollectionReach()
         self._particular = ParticularRoots(context.stage, context.time, self._collections)
@@ -181,10 +182,13 @@ class SceneWriter(ItemWriter):
     def _native_prototype(self, instance, scope):
         shared = instance.GetPrototype().GetPath()
         if shared not in self._identities:
-            self._identities[shared] = identity_of(self._context.stage, instance)
+            with self._context.stage.notebook.apart() as findings:
+                self._identities[shared] = identity_of(self._context.stage, instance), findings
+        identity, findings = self._identities[shared]
+        self._context.stage.notebook.recall(findings)
         placements = (*scope.placements, scope)
         scope = scope.but(placements=placements, visibility=scope.visibility.for_prototype())
-        return self._prototype(instance, self._identities[shared], scope, self._traversal.under)
+        return self._prototype(instance, identity, scope, self._traversal.under)
 
     def _instances_of(self, prim, scope):
         instancers = functools.cache(lambda scale: PointInstancer(self._context, self._primvars, prim, scope.but(blur_scale=scale)))
@@ -192,9 +196,9 @@ class SceneWriter(ItemWriter):
         for index, path in enumerate(instancer.prototypes):
             members = instancer.members_of(index)
             if not len(members):
-                self._context.hidden.add(str(path))
+                self._context.findings.hidden.add(str(path))
                 if any(prim.GetAttribute(name).ValueMightBeTimeVarying() for name in ("protoIndices", "invisibleIds", "ids")):
-                    self._context.passed_by.paths.append(str(path))
+                    self._context.findings.passed_by.paths.append(str(path))
                 continue
 
             yield from self._copies_of(prim, scope, instancers, path, members)
@@ -288,6 +292,7 @@ class SceneWriter(ItemWriter):
         if reach is None:
             self._particular.add(root.GetPath())
         traits = self._traits_of(root, identity, scope), reach
+        notebook = self._context.stage.notebook
 
         def values_of(entries):
             found = (self._primvars.find_again(root, entry, scope) for entry in sorted(entries))
@@ -295,7 +300,19 @@ class SceneWriter(ItemWriter):
 
         if (entries := self._last_read.get(traits)) is not None:
             if known := self._known.get((traits, entries, values_of(entries))):
-                return known
+                notebook.recall(known[1])
+                return known[0]
+        with notebook.apart() as findings:
+            prototype, log = self._read_prototype(root, identity, scope, walk, values_of)
+        if root.GetPath() not in self._particular:
+            entries = self._last_read[traits] = frozenset(log)
+            self._known[traits, entries, values_of(entries)] = prototype, findings
+        elif root.IsInstance():
+            self._particular.require_few_copies(root, identity, scope)
+        return prototype
+
+    def _read_prototype(self, root, identity, scope, walk, values_of):
+        """Returns the prototype, and the log of the primvars that it read."""
         inner = dataclasses.replace(
             scope,
             transform=numpy.identity(4),
@@ -323,19 +340,16 @@ class SceneWriter(ItemWriter):
             require_few_lights(sum(len(item.prototype.lights) for item in items if isinstance(item, Copies)))
             instance = root.GetPath() if scope.placements else None
             space = self._prototypes[key] = Space(key, instance=instance, root=root.GetPath(), is_asset=True)
-            for item in items:
-                scale = item.scope.blur_scale
-                self._write(item, space if scale == scope.blur_scale else space.blurred_by(scale))
+            with self._context.stage.notebook.apart() as self._found_in_writing[key]:
+                for item in items:
+                    scale = item.scope.blur_scale
+                    self._write(item, space if scale == scope.blur_scale else space.blurred_by(scale))
             space.has_numbers |= any(piece.has_numbers for piece in space.blurs.values())
+        self._context.stage.notebook.recall(self._found_in_writing[key])
         if any(light.filters.reach_out for _, piece in self._prototypes[key].pieces(scope) for light, _ in piece.lights):
             self._particular.add(root.GetPath())
         self._prototypes[key].primvars |= {name for name, is_for_material in log if is_for_material}
-        if root.GetPath() not in self._particular:
-            entries = self._last_read[traits] = frozenset(log)
-            self._known[traits, entries, values_of(entries)] = self._prototypes[key]
-        elif root.IsInstance():
-            self._particular.require_few_copies(root, identity, scope)
-        return self._prototypes[key]
+        return self._prototypes[key], log
 
     def _signature_of(self, item):
         """That of all that shows, and that of what serves only motion vectors."""

@@ -5,11 +5,12 @@ import json
 from pxr import Work
 
 from composition.stage import Stage
-from composition.traversal import Scope, Traversal
+from composition.traversal import Traversal
 from context import Context
 from controls.unread import refuse_what_waited
 from prototypes import SceneWriter
-from sharing.crew import walk_under
+from sharing.crew import read_world
+from sharing.keys import UnitKeys
 from shot.camera import Framing
 from shot.early_shutter import EarlyShutter
 from shot.lasting_names import give_lasting_names
@@ -35,8 +36,9 @@ def translate(request, stream):
 
     traversal = Traversal(context, settings.purposes)
     writer = SceneWriter(context, traversal, settings.binding_purposes)
-    world = World(context, traversal, writer, framing, Roster(context, settings))
-    walk_under(world, stage.usd.GetPseudoRoot(), Scope())
+    keys = UnitKeys(context, [sorted(settings.purposes), settings.binding_purposes, context.renders_in_acescg])
+    world = World(context, traversal, writer, framing, Roster(context, settings), keys)
+    read_world(world)
 
     with blaming("its render settings"):
         settings = settings.or_those_at(next(iter(world.settings_met), None))
@@ -55,7 +57,7 @@ def translate(request, stream):
     if stage.is_animated or not writer.world.lights:
         world.roster.add_hidden()
         give_lasting_names(context, settings, lights, world.roster.unseen_holders)
-    has_lighting = context.has_lighting or bool(writer.world.lights)
+    has_lighting = context.findings.has_lighting or bool(writer.world.lights)
     stage.variants.check_all_were_found()
     if framing.reconsider(world.roster.cameras):
         shot |= framing.shot_keys()
@@ -63,7 +65,7 @@ def translate(request, stream):
     refuse_what_waited(context, is_defocused=bool(shot["camera"].get("lens_radius")))
     if stage.is_animated:
         shot |= framing.shutter_keys()
-    has_lighting |= context.has_lamp and stage.is_animated and framing.has_camera
+    has_lighting |= context.findings.has_lamp and stage.is_animated and framing.has_camera
     stream.write(
         "shot",
         shot=json.dumps(shot),

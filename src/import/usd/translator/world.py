@@ -8,6 +8,7 @@ from composition.prim_types import TypeTest
 from composition.traversal import Scope, Traversal
 from context import Context
 from prototypes import SceneWriter
+from sharing.keys import UnitKeys
 from shot.camera import Framing
 from shot.roster import Roster
 from shot.settings import check_options
@@ -23,6 +24,7 @@ class World:
     writer: SceneWriter
     framing: Framing
     roster: Roster
+    keys: UnitKeys
     settings_met: list[Sdf.Path] = dataclasses.field(default_factory=list)
 
     def add(self, prim: Usd.Prim, scope: Scope) -> bool:

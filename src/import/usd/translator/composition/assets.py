@@ -50,10 +50,12 @@ def locate_image(context, attribute):
     if UDIM_MARK.search(asset.path):
         note_tiles(asset.path, layer.realPath, UDIM_MARK)
         if paths := _find_tiles(layer, asset.path) or (searched and _find_tiles(layer, searched)):
+            context.findings.files.update(paths.values())
             name = stage.names.of(tuple(paths.values()), label)
             tiles = [{"number": tile, "name": f"{name} {tile}", **locate(paths[tile])} for tile in paths]
             return {"name": name, "tiles": tiles}
     elif path := asset.resolvedPath or (searched and _resolve(layer, searched)):
+        context.findings.files.add(path)
         return {"name": stage.names.of(path, label), **locate(path)}
     context.unsupported(attribute.GetPrim(), "missing-files", f"{asset.path} is missing, so a default takes its place")
     return None
@@ -81,7 +83,7 @@ def may_hold_floats(file):
 
 def _at_frame(context, name: str) -> str:
     def number(mark: re.Match[str]) -> str:
-        context.stage.is_animated = True
+        context.findings.is_animated = True
         return format(math.floor(context.time.GetValue()), mark[1] or "")
 
     return FRAME_MARK.sub(number, name)

@@ -2,8 +2,9 @@
 
 import math
 import re
+from typing import Any
 
-from pxr import Ar
+from pxr import Ar, Usd
 
 from composition.changes import note_missing
 
@@ -15,11 +16,21 @@ def specs_with_clips(prim):
     return [pair for pair in prim.GetPrimStackWithLayerOffsets() if pair[0].HasInfo("clips")]
 
 
+def _sets_in_use(prim: Usd.Prim) -> dict[str, dict[str, Any]]:
+    sets, choice = prim.GetMetadata("clips"), prim.GetMetadata("clipSets")
+    return {name: sets.get(name, {}) for name in (choice.ApplyOperations(list(sets)) if choice else sets)}
+
+
+def files_of_clips(prim: Usd.Prim) -> set[str]:
+    """Lists those of every time, since any clip may decide whether an attribute varies."""
+    sets = {name: fields for name, fields in _sets_in_use(prim).items() if "assetPaths" in fields or "templateAssetPath" in fields}
+    assets = [asset for name, fields in sets.items() for asset in (*Usd.ClipsAPI(prim).ComputeClipAssetPaths(name), fields.get("manifestAssetPath"))]
+    return {asset.resolvedPath for asset in assets if asset and asset.resolvedPath}
+
+
 def missing_clip(prim, time):
     """The name of a file that a prim's clips need at that time, if there is none such."""
-    sets, choice = prim.GetMetadata("clips"), prim.GetMetadata("clipSets")
-    for name in choice.ApplyOperations(list(sets)) if choice else sets:
-        fields = sets.get(name, {})
+    for name, fields in _sets_in_use(prim).items():
         manifest = fields.get("manifestAssetPath")
         if manifest and manifest.path and not manifest.resolvedPath:
             for spec, _ in specs_with_clips(prim):

@@ -34,12 +34,13 @@ def detail_of(context: Context, prim: Usd.Prim, outer: Detail) -> Detail:
     if ROOT not in schemas and OVERRIDE not in schemas:
         return detail
     if any(one and one.ValueMightBeTimeVarying() for one in map(prim.GetAttribute, CHOICES)):
-        context.stage.is_animated = True
+        context.findings.is_animated = True
         detail = dataclasses.replace(detail, may_change=True)
     if OVERRIDE in schemas and (mode := context.get(prim, "lod:override:mode", "inherited")) != "inherited":
         detail = dataclasses.replace(detail, mode=mode, index=context.get(prim, "lod:override:index", 0))
     if ROOT not in schemas or detail.mode == "allLOD":
         return detail
+    context.findings.needs.add(str(prim.GetPath()))  # Which level shows depends on all of its children.
     children = prim.GetFilteredChildren(ACTIVE_PRIMS)
     levels = [child.GetName() for child in children if child.GetSpecifier() == Sdf.SpecifierDef or child.HasPayload()]
     if detail.mode not in ("indexedLOD", "noLOD") and prim.GetRelationship("lod:heuristics").GetTargets():

@@ -23,6 +23,8 @@ LIBRARY = re.compile(r"(^|/)libraries/|_(defs|ng)\.mtlx$")  # MaterialX finds it
 SEARCH_PATHS = ("PXR_MTLX_PLUGIN_SEARCH_PATHS", "PXR_MTLX_STDLIB_SEARCH_PATHS")
 HAS_NAMESAKE = "has namesake"  # The attribute of an element that hides a different one of the same name.
 
+_includes: dict[str, set[str]] = {}  # By the file that includes them.
+
 
 def materialx() -> Any:
     """The module, which a stage that needs no definition does without."""
@@ -71,6 +73,11 @@ def read_document(path: str) -> Element:
     return document
 
 
+def files_of_document(path: str) -> set[str]:
+    """Returns the file of a document that has been read, and the files that it includes. An empty path has none."""
+    return {path}.union(*map(files_of_document, _includes.get(path, ()))) if path else set()
+
+
 def child_named(scope: Element, name: str, user: Element) -> Element | None:
     """As an element means that name, which may be in a namespace. The library's own search would prefer a standard definition."""
     return scope.getChild(user.getQualifiedName(name)) or scope.getChild(name)
@@ -98,7 +105,9 @@ def _read(path: str, depth: int) -> Element:
         root.remove(include)
         places = beside(path, include.get("href", "")), include.get("href", "")
         found = filter(None, (Ar.GetResolver().Resolve(place).GetPathString() for place in places))
-        document.importLibrary(_read(next(found, places[0]), depth + 1))
+        included = next(found, places[0])
+        document.importLibrary(_read(included, depth + 1))
+        _includes.setdefault(path, set()).add(included)
     _copy(root, document)
     return document
 

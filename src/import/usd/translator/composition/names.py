@@ -3,16 +3,16 @@
 import collections
 from collections.abc import Hashable, Iterable
 
-Claim = tuple[Hashable, str, int]  # A thing, its label, and its number among those with that label.
+from findings import Claim, Notebook
 
 
 class Names:
     """A thing is named by the label with which it is first used. A later thing with that label is numbered."""
 
-    def __init__(self) -> None:
+    def __init__(self, notebook: Notebook) -> None:
+        self._notebook = notebook
         self._by_thing: dict[Hashable, Claim] = {}
         self._uses: collections.Counter[str] = collections.Counter()
-        self.claims: list[Claim] = []  # In the order in which they were made.
 
     def of(self, thing: Hashable, label: str) -> str:
         _, first_label, number = self._claim(thing, label)
@@ -32,5 +32,5 @@ class Names:
         if thing not in self._by_thing:
             self._uses[label] += 1
             self._by_thing[thing] = thing, label, self._uses[label]
-            self.claims.append(self._by_thing[thing])
+        self._notebook.levels[-1].claims[thing] = self._by_thing[thing]
         return self._by_thing[thing]

@@ -1,7 +1,9 @@
 """A stage that is never in memory whole."""
 
+import operator
 import os
 import re
+from collections.abc import Iterator
 
 from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
@@ -16,7 +18,9 @@ from composition.memory import MemoryLimit
 from composition.old_rigs import apply_missing_skel_bindings
 from composition.packages import Packages
 from composition.prim_types import TypeTest
+from composition.sources import Sources
 from composition.variants import VariantChoices
+from findings import Findings, Notebook
 from stream import StageError, blaming
 
 # After one of these errors, some of the stage is missing. The others leave out only a faulty opinion.
@@ -37,7 +41,8 @@ FATAL_ERRORS = {
 LOST_CLIP = re.compile("Unable to open clip layer")
 FAULT_OF_CLIPS = re.compile("clip layer|clip manifest|Invalid clips")
 SMALLEST_BATCH, LARGEST_BATCH = 16, 1024
-is_unit = TypeTest(UsdShade.Material, UsdSkel.Root)
+IS_ANIMATED = operator.attrgetter("is_animated")
+is_used_whole = TypeTest(UsdShade.Material, UsdSkel.Root)
 
 
 def _asset_of(instance):
@@ -78,22 +83,37 @@ class Stage:
         self._arcs = ArcMender(self._materialx)
         self._finished = []  # The payloads that may be unloaded.
         self._needed = set()  # Paths that are referred to from elsewhere, and their ancestors.
-        self._complete_prototypes = set()
-        self._found = set()  # What `find` has loaded and searched for, since anything was last unloaded.
+        self._complete_prototypes = {}  # Each has the findings of all that is in it.
+        self._found = {}  # What `find` has loaded and searched for since anything was last unloaded, with the findings.
         self._batch_size = SMALLEST_BATCH
         self._complainers = set()
         self.lost_layers = LostLayers(stream)
-        self.variants = VariantChoices(request.variants)
+        self.notebook = Notebook()
+        self.variants = VariantChoices(request.variants, self.notebook)
         self.packages = Packages()
-        self.names = Names()
-        self.is_animated = False  # Whether any prim that has been used may differ at another time.
+        self.names = Names(self.notebook)
         self.instances_in_use = set()  # The paths of those whose own properties are targets.
         with blaming("cannot be opened"):
             self.usd = Usd.Stage.Open(_absolute(request.file), Usd.Stage.LoadNone)
+        self._sources = Sources(self.usd, self._materialx, request.lists_units)
         self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)
         self.check_files()
         self._settle([Sdf.Path.absoluteRootPath])
         self.memory.give_back_what_is_free()
+
+    @property
+    def findings(self) -> Findings:
+        """Those of what is being read."""
+        return self.notebook.levels[-1]
+
+    @property
+    def is_animated(self) -> bool:
+        """Whether any prim that has been used so far, in any unit, may differ at another time."""
+        return any(map(IS_ANIMATED, self.notebook.levels))
+
+    def note_sources(self, prim: Usd.Prim) -> None:
+        """`load` does this. It is for a prim that is looked at and then left."""
+        self._sources.note(prim, self.findings)
 
     def load(self, prim):
         """Loads a prim's own payload, and returns the prim as it then is. An instance, a material and the
@@ -103,9 +123,12 @@ class Stage:
         """
         if not prim.IsLoaded() and not prim.IsInstanceable():
             prim = self._load([prim.GetPath()], Usd.LoadWithoutDescendants)
-        if prim.IsInstanceable() or is_unit(prim):
+        if prim.IsInstanceable() or is_used_whole(prim):
             prim = self.load_whole(prim)
+        else:
+            self._sources.note_unwalked(prim, self.findings)
         self._look_at_times(prim)
+        self.note_sources(prim)
         return prim
 
     def time_codes_a_second(self) -> float:
@@ -118,13 +141,16 @@ class Stage:
         """Loads every payload at or under a prim, and returns the prim as it then is."""
         shared = prim.GetPrototype().GetPath() if prim.IsInstance() else None
         if prim.IsLoaded() and shared in self._complete_prototypes:
+            self.notebook.recall(self._complete_prototypes[shared])
             return prim
         if not prim.IsLoaded() or not all(inner.IsLoaded() for inner in distinct_prims(prim)):
             prim = self._load([prim.GetPath(), *self._later_copies_of(prim)], Usd.LoadWithDescendants)
-        elif shared:
-            self._complete_prototypes.add(shared)
+            shared = None
         path = prim.GetPath()
-        apply_missing_skel_bindings(distinct_prims(prim))
+        with self.notebook.apart() as findings:
+            apply_missing_skel_bindings(self._noting_sources(prim, findings))
+        if shared:
+            self._complete_prototypes[shared] = findings
         return self.usd.GetPrimAtPath(path)
 
     def find(self, path, needed_by=None):
@@ -132,26 +158,34 @@ class Stage:
 
         If another prim needs it, it stays loaded for as long as that one does.
         """
+        self.findings.needs.add(path.pathString)
         # The many prims that need one material are often siblings.
         search = path, needed_by and not path.HasPrefix(needed_by) and needed_by.GetParentPath()
         if search[1] and search in self._found and not self.lost_layers.may_show:
+            for findings in self._found[search]:
+                self.notebook.recall(findings)
             return self.usd.GetPrimAtPath(path.GetPrimPath())
-        prim = self.usd.GetPseudoRoot()
+        prim, way = self.usd.GetPseudoRoot(), []
         for prefix in path.GetPrimPath().GetPrefixes():
             prim = self.usd.GetPrimAtPath(prefix)
             if not prim or not prim.IsActive():
+                if prim:
+                    self.note_sources(prim)
                 return prim if prefix == path.GetPrimPath() else Usd.Prim()
             if not prim.IsLoaded():
                 self._finished.append(prefix)
             elif needed_by and needed_by.GetParentPath().HasPrefix(prefix) and prim.IsA(UsdShade.Material):
                 continue  # Loading it again would walk all its nodes for each of their connections.
             if prefix not in self._found:
-                prim = self.load(prim)
-                self._found.add(prefix)
+                with self.notebook.apart() as findings:
+                    prim = self.load(prim)
+                self._found[prefix] = findings
+            way.append(self._found[prefix])
+            self.notebook.recall(way[-1])
             if needed_by and not needed_by.HasPrefix(prefix):
                 self._needed.add(prefix)
                 self.lost_layers.note_need(prefix, needed_by)
-        self._found.add(search)
+        self._found[search] = way
         return prim
 
     def peek_at(self, path):
@@ -216,15 +250,23 @@ class Stage:
         label = layer.GetDisplayName() if layer.anonymous else Ar.SplitPackageRelativePathInner(file)[1] or file
         return self.names.of(file, f"{os.path.basename(label)} {layer.defaultPrim}")
 
+    def _noting_sources(self, root: Usd.Prim, findings: Findings) -> Iterator[Usd.Prim]:
+        """Yields the distinct prims at and under a root, and notes the sources of all that is under the root."""
+        for number, prim in enumerate(distinct_prims(root)):
+            if number:
+                self._sources.note(prim, findings)
+            self._sources.note_unwalked(prim, findings)
+            yield prim
+
     def _look_at_times(self, prim):
         """USD's own functions read many attributes, so every one that a prim has counts."""
         if prim.HasAuthoredMetadata("clips"):
-            self.is_animated = True
+            self.findings.is_animated = True
             with blaming(prim.GetPath()):
                 if file := missing_clip(prim, self.time.GetValue()):
                     self.lost_layers.refuse(prim.GetPath(), "missing-files", f"{file}, which its value clips need, is missing")
-        if not self.is_animated:
-            self.is_animated = any(map(Usd.Attribute.ValueMightBeTimeVarying, prim.GetAuthoredAttributes()))
+        if not self.findings.is_animated:
+            self.findings.is_animated = any(map(Usd.Attribute.ValueMightBeTimeVarying, prim.GetAuthoredAttributes()))
 
     def _take_complaints(self, place):
         """A value clip may be opened as a prim is composed, or not until it is read."""

@@ -3,6 +3,7 @@
 import contextlib
 import dataclasses
 import functools
+from collections.abc import Iterator
 
 import numpy
 from pxr import Gf, Sdf, Usd, UsdGeom, UsdShade, UsdSkel
@@ -87,6 +88,10 @@ class Traversal:
         may have another purpose. Outside a prototype, each is valid only until the next is asked for."""
         return self._walk(self._children_of(prim, scope))
 
+    def over(self, siblings: list[Sdf.Path], outer: Scope) -> Iterator[tuple[Usd.Prim, Scope]]:
+        """The same, for some of a prim's children and their descendants."""
+        return self._walk([(path, outer) for path in reversed(siblings)])
+
     def at(self, root, scope):
         """The same, starting with the root of a point instancer's prototype."""
         return self._walk([(root.GetPath(), scope.but(detail=scope.detail.inherited()))], root.GetPath())
@@ -116,7 +121,7 @@ class Traversal:
     def _note_spare(self, prim: Usd.Prim, outer: Scope) -> None:
         """Instances are searched apart: see ../shot/camera_search.py."""
         if not outer.prototypes:
-            self._context.spare_cameras.add(str(prim.GetPath()))
+            self._context.findings.spare_cameras.add(str(prim.GetPath()))
 
     def yields(self, prim: Usd.Prim, scope: Scope) -> bool:
         return prim.IsInstance() or self.draws(prim, scope)
@@ -169,17 +174,21 @@ class Traversal:
 
     def _load_if_shown(self, prim, outer):
         if not prim.IsActive() or prim.IsA(UsdShade.NodeGraph):
+            self._stage.note_sources(prim)
             return None
         if not self._is_visible(prim):
+            self._stage.note_sources(prim)
             if _came_late(prim):
                 self._note_spare(prim, outer)
             return None
         # A proxy's payload may hold prims that are for rendering, but it need not exist.
+        path = prim.GetPath()
         may_be_absent = not prim.IsLoaded() and purpose_of(prim, outer) not in self._purposes
         try:
             prim = self._stage.load(prim)
         except UnreadablePayload:
             if may_be_absent:
+                self._stage.note_sources(self._stage.usd.GetPrimAtPath(path))
                 return None
             raise
         if prim.IsActive() and self._is_visible(prim):
@@ -195,8 +204,8 @@ class Traversal:
         return False
 
     def _note_hidden_for_now(self, prim: Usd.Prim) -> None:
-        self._context.hidden.add(str(prim.GetPath()))
-        self._context.passed_by.paths.append(str(prim.GetPath()))
+        self._context.findings.hidden.add(str(prim.GetPath()))
+        self._context.findings.passed_by.paths.append(str(prim.GetPath()))
 
     def scope_of(self, prim: Usd.Prim, outer: Scope) -> Scope:
         changes = {"purpose": purpose_of(prim, outer), "detail": detail_of(self._context, prim, outer.detail)}
@@ -236,7 +245,7 @@ class Traversal:
     def _motion_of(self, xformable: UsdGeom.Xformable) -> Motion | None:
         if not xformable.TransformMightBeTimeVarying():
             return None
-        self._stage.is_animated = True
+        self._stage.findings.is_animated = True
         if not (shutter := self._context.shutter()).is_open:
             return None
         path = xformable.GetPath()

@@ -6,6 +6,7 @@ import re
 from pxr import Usd
 
 from composition.distinct import ACTIVE_PRIMS
+from findings import Notebook
 from stream import StageError
 
 WITH_PRIM = re.compile(r"(?P<prim>/[^{]+)\{(?P<name>[^=]+)=(?P<variant>[^}]+)\}")
@@ -18,7 +19,6 @@ class Choice:
     name: str  # Of the variant set.
     variant: str
     prim: str | None = None  # None stands for every prim that has the variant.
-    offered: set = dataclasses.field(default_factory=set)  # The variants of the sets that have been seen.
 
     @staticmethod
     def parse(text):
@@ -31,7 +31,8 @@ class Choice:
 class VariantChoices:
     """They are written to the session layer, which overrules the stage's own. Later choices win."""
 
-    def __init__(self, texts):
+    def __init__(self, texts, notebook: Notebook):
+        self._notebook = notebook
         self._choices = [Choice.parse(text) for text in texts]
 
     def apply_under(self, root, stream):
@@ -51,17 +52,14 @@ class VariantChoices:
                 seen.add(prim.GetPrototype().GetPath())
             paths += [child.GetPath() for child in prim.GetFilteredChildren(ACTIVE_PRIMS)]
 
-    def offered(self) -> list[set[str]]:
-        """For each choice, the variants that have been seen. Another process may add to them."""
-        return [choice.offered for choice in self._choices]
-
     def check_all_were_found(self):
         for choice in self._choices:
-            if choice.variant in choice.offered:
+            offered = {variant for text, variant in self._notebook.levels[-1].variants if text == choice.text}
+            if choice.variant in offered:
                 continue
-            if choice.offered:
+            if offered:
                 raise StageError(
-                    f"--variant {choice.text}: the set has only {', '.join(sorted(choice.offered))}"
+                    f"--variant {choice.text}: the set has only {', '.join(sorted(offered))}"
                 )
             raise StageError(f"--variant {choice.text}: {choice.prim or 'the stage'} has no such variant set")
 
@@ -73,7 +71,7 @@ class VariantChoices:
             wanted = variants.GetVariantSelection()
             for choice in self._choices:
                 if choice.name == name and choice.prim in (None, str(prim.GetPath())):
-                    choice.offered.update(offered)
+                    self._notebook.levels[-1].variants.update((choice.text, variant) for variant in offered)
                     wanted = choice.variant if choice.variant in offered else wanted
             if wanted == variants.GetVariantSelection():
                 continue

@@ -53,7 +53,7 @@ def check_gprim(context: Context, prim: Usd.Prim, scope: Scope, looks: list[Look
         return
     subjects = [FORMS.get(type_of(prim), MESH), SHAPE, SEEN, *sorted({subject for look in looks for subject in look.subjects})]
     subjects += _motions_of(context, prim, scope)
-    context.subjects.update(subjects)
+    context.findings.subjects.update(subjects)
     if scope.controls and prim.HasAPI(UsdLux.LightAPI) and context.get(prim, "inputs:intensity"):
         subjects.append(LIGHT)
     refuse_unread(context, prim, scope.controls, read, subjects)
@@ -69,7 +69,7 @@ def check_instancer(context: Context, prim: Usd.Prim, scope: Scope) -> None:
     """Judges only the controls of its instances' motion. The shapes in its prototypes inherit the rest."""
     of_instances = {DEFORMING: SWARMING, COASTING: SWARM_COASTING}
     if subjects := [of_instances[one] for one in _motions_of(context, prim, scope) if one in of_instances]:
-        context.subjects.update(subjects)
+        context.findings.subjects.update(subjects)
         refuse_unread(context, prim, {name: one for name, one in scope.controls.items() if rules_of(name)}, (), subjects)
 
 

@@ -153,7 +153,7 @@ def refuse_own_controls(context: Context, prim: Usd.Prim, subject: str, read: Co
 
 def refuse_what_waited(context: Context, is_defocused: bool) -> None:
     """Once the whole stage has been read, refuses the controls that have turned out to have something to act on."""
-    subjects = context.subjects | ({DEFOCUSED} if is_defocused else set()) | ({BLURRED} if context.uses_shutter else set())
+    subjects = context.findings.subjects | ({DEFOCUSED} if is_defocused else set()) | ({BLURRED} if context.findings.uses_shutter else set())
     for subject, refusal in context.waiting_refusals:
         if subject in subjects and (subject not in MOTIONS or context.shutter().is_open):
             context.stream.unsupported(*refusal)

@@ -73,7 +73,7 @@ def change_by(
     varying = [attribute for attribute in attributes if attribute and attribute.ValueMightBeTimeVarying()]
     if not (varying or has_speeds):
         return None
-    context.stage.is_animated = True
+    context.findings.is_animated = True
     shutter = shutter_of(context, scope)
     return Motion(at, shutter.corners_of(varying)) if shutter.is_open else None
 

@@ -98,7 +98,7 @@ def rig_of(context, prim, scope):
     if animation and (
         animation.JointTransformsMightBeTimeVarying() or animation.BlendShapeWeightsMightBeTimeVarying()
     ):
-        context.stage.is_animated = True
+        context.findings.is_animated = True
     return skeleton.GetPrim(), skinning, pose
 
 

@@ -113,7 +113,7 @@ class Volume:
         shutter = shutter_of(self._context, self._scope)
         if not self._speeds:
             return {}
-        self._context.stage.is_animated = True
+        self._context.findings.is_animated = True
         if not shutter.is_open or shutter.drifts:
             return {}
         grids = list(map(self._grid, next((names for names in VELOCITIES if self._fields.keys() >= set(names)), [])))
@@ -161,6 +161,7 @@ class Volume:
         if not file.resolvedPath:
             context.cannot_read(self._prim, f"{file.path} is missing", "missing-files")
             return None
+        context.findings.files.add(file.resolvedPath)
         grid, index = context.get(asset, "fieldName") or name, context.get(asset, "fieldIndex", 0)
         label = context.stage.names.of(file.resolvedPath, os.path.basename(file.path))
         place = self._places.of(asset.GetPath())

@@ -9,6 +9,7 @@ from composition.bindings import bound_material
 from composition.overrides import refuse_lost_inputs
 from composition.traversal import Scope
 from controls.idle import BUMPED, DISPLACED, GLASS, SUBSURFACE, TEXTURED
+from findings import Findings
 from geometry.primvars import TEXT, Primvar
 from shading import values
 from shading.images import reads_beyond_edges
@@ -60,7 +61,7 @@ class Looks:
         self._primvars = primvars
         self._binding_purposes = binding_purposes
         self._primvars_read = {}  # By each material.
-        self._known = {}
+        self._known: dict[object, tuple[Look, Findings]] = {}
         self._written = set()
         self._changing_lamps = set()  # The paths of materials.
         self.overrides = {}  # For the shot, by name.
@@ -86,8 +87,8 @@ class Looks:
         return look
 
     def _note_lamp(self, material: UsdShade.Material | None, gprim: Usd.Prim) -> None:
-        if material and not self._context.has_lamp and material.GetPath() in self._changing_lamps:
-            self._context.has_lamp = ever_has_size(gprim)
+        if material and not self._context.findings.has_lamp and material.GetPath() in self._changing_lamps:
+            self._context.findings.has_lamp = ever_has_size(gprim)
 
     def _look_of(self, gprim: Usd.Prim, scope: Scope, subset: Usd.Prim | None, may_vary: bool, leaves_edges: bool) -> Look:
         material, _ = self.binding_of(subset or gprim)
@@ -114,10 +115,11 @@ class Looks:
             return None if is_light else (traits, digest(forms))
 
         self._note_lamp(material, gprim)
-        if traits in self._primvars_read and (look := self._known.get(key_for(self._primvars_read[traits]))):
-            return look
+        if traits in self._primvars_read and (known := self._known.get(key_for(self._primvars_read[traits]))):
+            self._context.stage.notebook.recall(known[1])
+            return known[0]
         reader = _PrimvarReader(find, tabled)
-        with within_limits((material or gprim).GetPath()):
+        with within_limits((material or gprim).GetPath()), self._context.stage.notebook.apart() as findings:
             surface, light = self._read(material, reader), None
             if is_light:
                 surface, light = as_light(self._context, gprim, scope, surface)
@@ -133,7 +135,7 @@ class Looks:
         # Which primvars are read may depend on their values, so the list may grow.
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
         if key := key_for(names):
-            self._known[key] = look
+            self._known[key] = look, findings
         return look
 
     def _read(self, material, reader):

@@ -10,6 +10,7 @@ from pxr import Gf, Sdf, Usd, UsdShade
 
 from composition.assets import with_slashes
 from composition.blender import blender_export_of
+from composition.materialx_documents import files_of_document
 from composition.materialx_layout import DEFINITION, UNREAD, heeded_source
 from composition.materialx_nodes import Relay, Wire, is_standard, read_port
 from composition.materialx_refusals import refuse_unread
@@ -217,7 +218,12 @@ class Shader:
 
     def find_definition(self):
         exact = self.prim.GetCustomDataByKey(DEFINITION)
-        return find_definition(self.identifier, self.defining_file, exact) if self.identifier else None
+        return self._look_up_definition(exact) if self.identifier else None
+
+    def _look_up_definition(self, exact: str | None = None):
+        definition = find_definition(self.identifier, file := self.defining_file, exact)
+        self.context.findings.files.update(files_of_document(file))
+        return definition
 
     def _unread(self):
         return self.prim.GetCustomDataByKey(UNREAD) or ()
@@ -377,7 +383,7 @@ class GraphNode(Shader):
         return self._outer.defining_file
 
     def find_definition(self):
-        return self._node.definition or find_definition(self.identifier, self.defining_file)
+        return self._node.definition or self._look_up_definition()
 
     def _reading(self) -> Reading:
         """No layer gives this node inputs, so nothing is kept."""

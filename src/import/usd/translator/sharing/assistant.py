@@ -1,4 +1,4 @@
-"""An assistant is a fork of the translator that walks some stretches of the stage, and reports on each."""
+"""An assistant is a fork of the translator that reads some units of the stage, and reports on each."""
 
 import dataclasses
 from collections.abc import Iterable
@@ -7,9 +7,11 @@ from typing import Any
 
 from pxr import Usd
 
-from composition.names import Claim
 from composition.traversal import Scope
-from sharing.stretches import Descent, Stop
+from findings import Findings
+from sharing.descent import Descent
+from sharing.reader import UnitReader
+from sharing.units import Unit
 from stream import Stream
 from world import World
 
@@ -27,49 +29,38 @@ class Turn:
 
 @dataclasses.dataclass
 class Report:
-    turns: list[Turn] | None  # None hands the whole stretch back.
-    claims: list[Claim]
-    variants: list[set[str]]
-    is_animated: bool
-    has_lighting: bool
-    uses_shutter: bool
-    hidden: set[str]
-    has_lamp: bool
-    spare_cameras: set[str]
-    subjects: set[str]
-    passed_by: list[str]
+    """What one unit gives."""
+
+    turns: list[Turn] | None  # None hands the whole unit back.
+    findings: Findings
 
 
 class Assistant:
     """It is the outlet of its own copy of the stream."""
 
-    def __init__(self, world: World, questions: Connection) -> None:
+    def __init__(self, world: World, descent: Descent, questions: Connection) -> None:
         self._world = world
+        self._reader = UnitReader(world, descent, self._add)
         self._questions = questions
         self._turns: list[Turn] = []
         self._troubles_handed_back = 0
         world.context.stream.outlet = self
 
-    def walk(self, descent: Descent, stretch: list[Stop]) -> Report:
-        context, traversal = self._world.context, self._world.traversal
+    def read(self, stretch: list[Unit]) -> tuple[list[Report], Turn]:
+        """Returns a report on each unit, and a turn that lists the files which were checked after all of them."""
+        reports = list(map(self._report_on, stretch))
         self._turns = [Turn()]
-        self._troubles_handed_back = context.stream.troubles = 0
-        context.stage.names.claims.clear()
-        context.hidden.clear()
-        context.passed_by.take()  # Those of earlier stretches are left to the translator.
-        for stop in stretch:
-            if not (found := descent.to(stop.path)):
-                continue
-            goes_under = stop.is_whole and traversal.goes_under(found[0])
-            if traversal.yields(*found):
-                self._add(*found)
-            for inner in traversal.under(context.stage.usd.GetPrimAtPath(stop.path), found[1]) if goes_under else ():
-                self._add(*inner)
-        context.stage.report_complaints(stretch[-1].path)
-        context.stage.check_files()
-        turns = self._turns if context.stream.troubles == self._troubles_handed_back else None
-        notes = context.has_lighting, context.uses_shutter, context.hidden, context.has_lamp, context.spare_cameras, context.subjects
-        return Report(turns, context.stage.names.claims, context.stage.variants.offered(), context.stage.is_animated, *notes, context.passed_by.take())
+        self._world.context.stage.check_files()
+        return reports, self._turns[0]
+
+    def _report_on(self, unit: Unit) -> Report:
+        stream, stage = self._world.context.stream, self._world.context.stage
+        self._turns = [Turn()]
+        self._troubles_handed_back = stream.troubles = 0
+        for level in stage.notebook.levels:
+            level.passed_by.take()  # Those of earlier units are left to the translator.
+        findings = self._reader.read(unit)
+        return Report(self._turns if stream.troubles == self._troubles_handed_back else None, findings)
 
     def put(self, shared: str | None, pieces: Iterable[Any]) -> None:
         self._turns[-1].records.append((shared, b"".join(pieces)))

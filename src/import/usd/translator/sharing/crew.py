@@ -8,40 +8,56 @@ import contextlib
 import gc
 from multiprocessing.connection import Connection, wait
 
-from pxr import Sdf, Usd
+from pxr import Sdf
 
-from composition.traversal import Scope
 from sharing.assistant import Assistant, Report, Turn
+from sharing.descent import Descent
 from sharing.processes import Fork
-from sharing.stretches import Descent, Stop, stretches_under
+from sharing.reader import UnitReader
+from sharing.units import Unit, units_under
 from shot.linking import Object
 from world import World
 
+# In prims. What a payload holds is not known until it is loaded.
+STRETCH_WEIGHT, PAYLOAD_WEIGHT = 128, 64
 LEAST_STRETCHES = 4
 LEAST_MEMORY = 24 << 20  # Of an assistant, besides what it shares with the translator.
 COPIED_MEMORY = 8 << 20  # Of that, for the shared pages that it writes to.
 
 
-def walk_under(world: World, root: Usd.Prim, scope: Scope) -> None:
-    if _affordable_assistants(world) > 1:
-        Crew(world, root, scope).walk()
-        return
-    for found in world.traversal.under(root, scope):
-        world.add(*found)
+def read_world(world: World) -> None:
+    stage = world.context.stage
+    descent = Descent(stage, world.traversal)
+    Crew(world, descent, units_under(stage.usd.GetPseudoRoot())).walk()
+    descent.finish()
 
 
 def _affordable_assistants(world: World) -> int:
     return int(min(world.context.request.threads, world.context.stage.memory.spare() // LEAST_MEMORY - 1))
 
 
-class Crew:
-    """Its assistants take the stretches under one prim in rotation."""
+def _stretches_of(units: list[Unit]) -> list[list[Unit]]:
+    """A stretch is as many consecutive units as are worth giving to an assistant at once."""
+    stretches: list[list[Unit]] = []
+    weight = STRETCH_WEIGHT
+    for unit in units:
+        if weight >= STRETCH_WEIGHT:
+            stretches.append([])
+            weight = 0
+        stretches[-1].append(unit)
+        weight += PAYLOAD_WEIGHT if unit.is_payload else len(unit.stops)
+    return stretches
 
-    def __init__(self, world: World, root: Usd.Prim, scope: Scope) -> None:
+
+class Crew:
+    """Reads the units under one prim. Its assistants take stretches of them in rotation."""
+
+    def __init__(self, world: World, descent: Descent, units: list[Unit]) -> None:
         self._world = world
         self._stage = world.context.stage
-        self._stretches = stretches_under(root)
-        self._descent = Descent(self._stage, world.traversal, root.GetPath(), scope)
+        self._stretches = _stretches_of(units)
+        self._descent = descent
+        self._reader = UnitReader(world, descent, world.add)
         self._next = 0
         self._forks: dict[int, Fork] = {}  # By the stretch on which each reports next.
 
@@ -51,8 +67,8 @@ class Crew:
             self._walk_with(size)
             size //= 2
         for stretch in self._stretches[self._next :]:
-            self._walk_alone(stretch, may_share=True)
-        self._descent.finish()
+            for unit in stretch:  # A payload that turns out to be large gets assistants of its own.
+                self._reader.read(unit, lambda inner: Crew(self._world, self._descent, inner).walk())
 
     def _walk_with(self, size: int) -> None:
         """It stops early if an assistant fails, which most often means that its share of the memory is too small."""
@@ -60,15 +76,10 @@ class Crew:
         with self._stage.memory.lending(size * share), contextlib.closing(self):
             for first in range(self._next, self._next + size):
                 self._start(first, size, share)
-            while self._next < len(self._stretches) and (report := self._report_from(self._forks[self._next])):
-                fork = self._forks.pop(self._next)
-                self._world.context.before_naming(thing for thing, _, _ in report.claims)
-                if self._stage.names.adopt(report.claims):
-                    self._forks[self._next + size] = fork
-                    self._take(report)
-                else:  # It has given some file the name that an earlier stretch gave to another.
-                    fork.end()
-                    self._walk_alone(self._stretches[self._next])
+            while self._next < len(self._stretches) and (answer := self._answer_from(self._forks[self._next])):
+                self._forks[self._next + size] = self._forks.pop(self._next)
+                if not self._take(self._stretches[self._next], *answer):
+                    self._forks.pop(self._next + size).end()
                     self._start(self._next + size, size, share)
                 self._next += 1
 
@@ -80,41 +91,40 @@ class Crew:
         def assist(reports: Connection, questions: Connection) -> None:
             gc.freeze()  # The collector would write to every page that is shared.
             self._stage.memory.confine(memory - COPIED_MEMORY)
-            assistant = Assistant(self._world, questions)
+            assistant = Assistant(self._world, self._descent, questions)
             for stretch in self._stretches[first::step]:
-                reports.send(assistant.walk(self._descent, stretch))
+                reports.send(assistant.read(stretch))
 
         if first < len(self._stretches):
             self._forks[first] = Fork(assist)
 
-    def _report_from(self, fork: Fork) -> Report | None:
+    def _answer_from(self, fork: Fork) -> tuple[list[Report], Turn] | None:
         """It is None if the assistant has failed. Meanwhile, the questions of all of them are passed on."""
         askers = [each.questions for each in self._forks.values()]
         while (ready := wait([fork.reports, *askers])) != [fork.reports]:
             for asker in filter(ready.__contains__, askers):
                 asker.send(self._world.context.stream.ask(**asker.recv()))
         try:
-            report: Report = fork.reports.recv()
+            answer: tuple[list[Report], Turn] = fork.reports.recv()
         except (EOFError, OSError):
             return None
-        return report
+        return answer
 
-    def _take(self, report: Report) -> None:
-        context = self._world.context
-        self._stage.is_animated |= report.is_animated
-        context.has_lighting |= report.has_lighting
-        context.hidden |= report.hidden
-        context.has_lamp |= report.has_lamp
-        context.spare_cameras |= report.spare_cameras
-        context.subjects |= report.subjects
-        context.uses_shutter |= report.uses_shutter
-        for own, offered in zip(self._stage.variants.offered(), report.variants, strict=True):
-            own |= offered
-        if report.turns is None:
-            self._walk_alone(self._stretches[self._next])
-        for turn in report.turns or ():
-            self._take_turn(turn)
-        context.passed_by.paths += report.passed_by
+    def _take(self, stretch: list[Unit], reports: list[Report], checked_files: Turn) -> bool:
+        """Returns whether their assistant may go on. It may not if it gave some file a name that an earlier unit has taken."""
+        agrees = True
+        for unit, report in zip(stretch, reports, strict=True):
+            if agrees:
+                self._world.context.before_naming(report.findings.claims)
+                agrees = self._stage.names.adopt(report.findings.claims.values())
+            if agrees and report.turns is not None:
+                self._stage.findings.merge(report.findings)
+                for turn in report.turns:
+                    self._take_turn(turn)
+            else:
+                self._reader.read(unit)
+        self._take_turn(checked_files)
+        return agrees
 
     def _take_turn(self, turn: Turn) -> None:
         outlet, writer = self._world.context.stream.outlet, self._world.writer
@@ -126,19 +136,3 @@ class Crew:
         writer.overrides.update(turn.overrides)
         if turn.handed_back and (found := self._descent.to(Sdf.Path(turn.handed_back))):
             self._world.add(*found)
-
-    def _walk_alone(self, stretch: list[Stop], may_share: bool = False) -> None:
-        """If it `may_share`, a payload that turns out to be large gets a crew of its own."""
-        traversal = self._world.traversal
-        for stop in stretch:
-            if not (found := self._descent.to(stop.path)):
-                continue
-            goes_under = stop.is_whole and traversal.goes_under(found[0])
-            if traversal.yields(*found):
-                self._world.add(*found)
-            prim = self._stage.usd.GetPrimAtPath(stop.path)
-            if goes_under and may_share and traversal.may_unload(prim):
-                walk_under(self._world, prim, found[1])
-            elif goes_under:
-                for inner in traversal.under(prim, found[1]):
-                    self._world.add(*inner)

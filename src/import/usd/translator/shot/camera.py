@@ -81,7 +81,7 @@ class Framing:
             self.offer(instance.GetPrimAtPath(firsts[True]))
             self._has_met_instanced = True
         elif not self._has_met_spare:
-            self._context.spare_cameras.add(str(firsts[False].MakeAbsolutePath(instance.GetPath())))
+            self._context.findings.spare_cameras.add(str(firsts[False].MakeAbsolutePath(instance.GetPath())))
             self._has_met_spare = True
         return True in firsts
 
@@ -97,8 +97,8 @@ class Framing:
         before = self._path
         self._offer_under(paths, is_spare=False)
         if not self.has_own_camera:
-            self._offer_under(self._context.spare_cameras, is_spare=True)
-            self._context.spare_cameras.clear()
+            self._offer_under(self._context.findings.spare_cameras, is_spare=True)
+            self._context.findings.spare_cameras.clear()
         return self._path != before
 
     def _offer_under(self, paths: Iterable[str], is_spare: bool) -> None:

@@ -26,12 +26,12 @@ class EarlyShutter:
         self._found = self._framing.shutter() if self._framing.has_own_camera else None
 
     def __call__(self) -> Shutter:
-        self._context.uses_shutter = True
+        self._context.findings.uses_shutter = True
         self._found = self._found or self._look_ahead()
         return self._found
 
     def confirm(self, shutter: Shutter) -> None:
-        if self._context.uses_shutter and shutter != self():
+        if self._context.findings.uses_shutter and shutter != self():
             text = "a payload changes the shutter too late for what moves; name the camera, and the render settings"
             self._context.stream.unsupported("/", "motion", text)
 
@@ -51,7 +51,7 @@ class EarlyShutter:
                 if prim.IsInstance():
                     framing.offer_within(prim)
             framing.choose(self._settings)
-            if ahead.hidden:
+            if ahead.findings.hidden:
                 roster = Roster(ahead, self._settings)
                 roster.add_hidden()
                 framing.reconsider(roster.cameras)

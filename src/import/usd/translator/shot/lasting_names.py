@@ -8,10 +8,10 @@ from pxr import Sdf, Usd
 
 from composition.hidden import may_show
 from composition.stage import Stage
-from composition.traversal import Scope, Traversal
+from composition.traversal import Traversal
 from context import Context
 from prototypes import SceneWriter
-from sharing.stretches import Descent
+from sharing.descent import Descent
 from shot.settings import RenderSettings
 from stream import StageError, blaming
 
@@ -29,11 +29,11 @@ class _LightReader(SceneWriter):
 def give_lasting_names(context: Context, settings: RenderSettings, lights: list[dict[str, Any]], unseen: set[str]) -> None:
     """To the shot's lights. `unseen` has the prims of the world whose instances may hold lights that this frame hides."""
     shown = {light["id"].partition("#")[0] for light in lights if "id" in light}
-    if not (shown and unseen and context.hidden):
+    if not (shown and unseen and context.findings.hidden):
         return
     traversal = _AllThatMayShow(context, settings.purposes)
     reader = _LightReader(context, traversal, settings.binding_purposes)
-    descent = Descent(context.stage, traversal, Sdf.Path.absoluteRootPath, Scope())
+    descent = Descent(context.stage, traversal)
     with context.stream.muted():
         for path in _in_stage_order(context.stage, shown | unseen):
             with contextlib.suppress(StageError), blaming(path):  # What is hidden need not be readable.

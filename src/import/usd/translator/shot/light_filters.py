@@ -126,7 +126,7 @@ def _placed_by(context: Context, scope: Scope, prim: Usd.Prim, blocker: Blocker)
     for one in _lineage(prim, scope, depth):
         xformable = UsdGeom.Xformable(one)
         if xformable or one == prim:
-            context.stage.is_animated |= xformable.TransformMightBeTimeVarying()
+            context.findings.is_animated |= xformable.TransformMightBeTimeVarying()
             transform = compose(transform, normalized(xformable.GetLocalTransformation(context.time)))
             if xformable.GetResetXformStack():
                 while depth and scope.bases[depth - 1] == scope.prototypes[depth - 1][0]:

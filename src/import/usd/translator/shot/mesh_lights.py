@@ -34,7 +34,7 @@ def is_mesh_light(gprim: Usd.Prim) -> bool:
 
 def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) -> tuple[Surface, Light | None]:
     """From its material's surface: the one to bake, and the light that lies on that, if any."""
-    context.has_lighting = True
+    context.findings.has_lighting = True
     get = LightInputs(context, gprim, scope.visibility)
     mode = context.get(gprim, "light:materialSyncMode")
     light = read_any_light(get, scope, "Mesh", is_seen_by_default=mode != "independent")

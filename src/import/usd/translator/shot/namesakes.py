@@ -35,14 +35,16 @@ class Namesakes:
 
     def __call__(self, things: Iterable[object]) -> None:
         """Before those claim their names."""
-        names, passed = self._context.stage.names, self._context.passed_by
+        names = self._context.stage.names
         new = [thing for thing in things if isinstance(thing, Absorber) and not names.is_taken(thing.label)]
-        if not (new and passed.paths):
+        if not (new and (passed := [level.passed_by for level in self._context.stage.notebook.levels if level.passed_by])):
             return
-        if all(one.absorption == CLEAR for one in new) and not any(map(self._may_hold_glass, passed.paths[passed.clear :])):
-            passed.clear = len(passed.paths)
+        unjudged = (path for some in passed for path in some.paths[some.clear :])
+        if all(one.absorption == CLEAR for one in new) and not any(map(self._may_hold_glass, unjudged)):
+            for some in passed:
+                some.clear = len(some.paths)
             return
-        for one in self._read_in_a_fork(passed.take()):
+        for one in self._read_in_a_fork([path for some in passed for path in some.take()]):
             names.is_first(one, one.label)
 
     def may_absorb(self, material: Usd.Prim) -> bool:
@@ -85,7 +87,7 @@ class Namesakes:
 
     def _read(self, paths: list[str]) -> list[Absorber]:
         context, stage = self._context, self._context.stage
-        stage.names.claims.clear()
+        stage.findings.claims.clear()
         traversal = _EachAssetOnce(context, self._settings, self._payloads)
         reader = _NameReader(context, traversal, self._settings, self)
         for path in map(Sdf.Path, paths):
@@ -96,7 +98,7 @@ class Namesakes:
                 if root := stage.usd.GetPrimAtPath(path):
                     for found in traversal.at(root, scope):
                         reader.add_to_world(*found)
-        return [thing for thing, _, _ in stage.names.claims if isinstance(thing, Absorber)]
+        return [thing for thing in stage.findings.claims if isinstance(thing, Absorber)]
 
 
 def _may_give_absorption(node: Usd.Prim, material: Sdf.Path) -> bool:

@@ -60,7 +60,7 @@ class Roster:
         if prim.IsA(UsdGeom.PointInstancer):
             # It may have prototypes that only other frames load.
             if is_animated(self._context, prim, scope) or self._has_changing_prototypes(prim):
-                self._context.hidden.add(str(prim.GetPath()))
+                self._context.findings.hidden.add(str(prim.GetPath()))
         elif prim.IsInstance():
             if self._stage.is_animated and (self._of_instance(prim).varies or is_animated(self._context, prim, scope)):
                 self._write(prim, self._with_box(self._of_instance(prim), prim.GetPrototype()))
@@ -69,7 +69,7 @@ class Roster:
 
     def add_hidden(self) -> None:
         verdicts: dict[tuple[Sdf.Path, Sdf.Specifier], bool] = {}  # Siblings share theirs.
-        for prim in prims_under(self._stage, self._context.hidden, self):
+        for prim in prims_under(self._stage, self._context.findings.hidden, self):
             path = prim.GetPath()
             if prim.IsA(UsdGeom.Camera) and is_of_the_world(prim):
                 self._add_camera(path, UsdGeom.Imageable(prim).ComputePurpose() in self._settings.purposes)
@@ -79,7 +79,7 @@ class Roster:
                 contents = self._of_hidden(path)
             else:
                 contents = self._with_box(self._contents_of([prim]), prim)
-            self._context.has_lighting |= contents.has_lighting
+            self._context.findings.has_lighting |= contents.has_lighting
             if self._stage.is_animated and (contents.parts or contents.lights):
                 if (kin := (path.GetParentPath(), self._at(path).GetSpecifier())) not in verdicts:
                     verdicts = {kin: is_of_the_world(self._at(path))}
@@ -133,7 +133,7 @@ class Roster:
         self._stage.finish(path)
 
     def _add_camera(self, path: Sdf.Path, is_drawn: bool) -> None:
-        (self.cameras if is_drawn else self._context.spare_cameras).add(str(path))
+        (self.cameras if is_drawn else self._context.findings.spare_cameras).add(str(path))
         if self._recording and path.HasPrefix(self._recording[1].root):
             self._recording[1].cameras[path] = is_drawn
 
@@ -196,7 +196,7 @@ class Roster:
 
     def _shows_a_lamp(self, prim: Usd.Prim, contents: Contents) -> bool:
         """If the prim's glow may come and go with it, this also writes when to measure that."""
-        if not contents.may_glow or self._context.has_lighting or not ever_has_size(prim):
+        if not contents.may_glow or self._context.findings.has_lighting or not ever_has_size(prim):
             return False
         self._write_glow_times(largest_times(prim) | self._boxes.times_of_showing(prim))
         return contents.has_lamp
@@ -213,7 +213,7 @@ class Roster:
 
     def _write(self, prim: Usd.Prim, contents: Contents) -> None:
         path = str(prim.GetPath())
-        self._context.has_lamp |= self._shows_a_lamp(prim, contents)
+        self._context.findings.has_lamp |= self._shows_a_lamp(prim, contents)
         if prim.IsA(UsdGeom.PointInstancer):
             lights = [(name, f"{path}#", group) for name, group, _ in contents.lights]
         elif loads_as_instance(prim):

@@ -144,7 +144,7 @@ def _height_to_normal(shader: Any, _: str) -> Value:
 
 def _time(shader: Any, _: str) -> Value:
     context = shader.context
-    context.stage.is_animated = True
+    context.findings.is_animated = True
     frame = 0 if context.time.IsDefault() else context.time.GetValue()
     return values.lanes(frame if shader.category == "frame" else frame / context.stage.usd.GetTimeCodesPerSecond())
 
