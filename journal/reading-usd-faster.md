@@ -3,7 +3,7 @@
 **Topic:** Importing and baking. **Question:** How is a stage of many prims read quickly? **Answer:** Forks of the translator report on stretches of it. **Key number:** 50,000 meshes in 6.7 s, from 29
 
 **Decision.** The walk over a stage is cut into stretches. Forks of the translator report on them, and it takes the reports in order.
-**Date:** 2027-01-08. **Status:** in use.
+**Date:** 2027-01-08. **Status:** in use. A stretch is now a batch of [units](stage-units.md).
 
 ## The problem
 
