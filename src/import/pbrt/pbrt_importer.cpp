@@ -444,6 +444,7 @@ ImportedShot import_pbrt(const std::filesystem::path& path, SceneSink& sink, War
     if (auto* spot = std::get_if<SpotLight>(&light.source))
       spot->up = zenith_of(up_axis_of(imported.shot));
   }
+  imported.nests_glass = false;  // An `eta` is the ratio at its surface.
   files.require_unchanged();
   return imported;
 }
