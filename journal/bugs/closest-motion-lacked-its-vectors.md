@@ -12,4 +12,4 @@
 
 **Test.** `system.usd_variables.Filters.test_a_sharp_frame_has_closest_vectors_however_they_are_asked_for`.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** A tester who had not written the fix met this bug independently, before the fix was merged, and saw `--aovs closest_motion` give vectors afterward. A sharp bake still gave zeros, for either layer, which is [an older bug](sharp-bake-gives-no-vectors.md).

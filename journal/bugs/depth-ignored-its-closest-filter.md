@@ -13,4 +13,4 @@ option of a variable or a product that would change pixels. A product whose Arno
 
 **Test.** `system.usd_variables.Filters`, and `system.usd_variables.Options` for the other attributes.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** A tester who had not written the fix rendered a stage whose depth and normal ask for Arnold's closest filter, with fog, smoke, glass and holdouts. The least depth of nine render layers equalled the beauty's in every pixel. A crop, an overscan, half floats and `--denoise` changed no depth. The layers were exact on a farm through killed workers, a killed leader, a pause, a refinement and a sequence, and no preview had a depth nearer than the final's. Nothing broke.

@@ -13,3 +13,5 @@
 **Test.** `system.render.*.test_the_header_has_the_camera_of_the_picture`, which fails with 0.2.0.
 
 **Cost.** None. A source's far plane that lies beyond the whole scene is still dropped by the bake, so that a shot can move the camera back, and the header gives it as 0.
+
+**Attempts to break it.** A tester who had not written the fix rendered a stage with both planes and an orbiting camera, at a shutter of 0. The depths that the header's camera gives for the layer `position` matched the layer `depth` to 2e-6. A job with planes that 0.2.0 had paused finished on the upgraded farm. Nothing broke.

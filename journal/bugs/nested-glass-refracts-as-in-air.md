@@ -14,4 +14,4 @@
 
 **Cost.** Under 1% of the instructions in scenes that have little or no glass, and 2% in a frame that is filled with it.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** A tester who had not written the fix put balls in a block of the same index: mirrored, rough, of the block's own material, of OpenPBR, and with a shot's `ior`. None bent light. Karma's priorities held on instances, also with two on one asset. A solid with two materials of different roughness or index, and a near plane within a solid, gave the pictures that they give without nesting. Overlapping glass was exact on a farm that lost workers and its leader. One limit showed: if the materials on one solid have different priorities, the faces of the lower one are outranked from within, so they bend no light there.

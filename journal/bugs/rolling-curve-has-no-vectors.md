@@ -20,4 +20,4 @@ The same fix gives vectors to a curve that swells by its widths or that tilts as
 
 **Cost.** Two bytes a point, in a region that has a rolling curve.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** A tester who had not written the fix rolled a thick curve backward, by 0.01 degrees a frame, under mirrors along and across its axis, and inside a turned instance. With `closest_motion`, each had the vectors of a stage with a shutter, to 0.0001 pixels. Nothing broke.

@@ -17,4 +17,4 @@ are not finite, and lie in one of three grids of components.
 
 **Cost.** Smoke whose surroundings are faster than itself is baked fewer times, so its noise changes.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** A tester who had not written the fix put speeds of a million, of 3e38 and of both infinities beside, behind and far from a moving block of smoke, with and without a shutter. None was refused, and each left alpha as it was. Nothing broke.
