@@ -29,6 +29,17 @@ class EffortTest(CameraTest):
 
 
 class Depths(EffortTest):
+    def test_a_shapes_own_limit_raises_a_lower_one(self):
+        low = settings(stating("karma:object:", diffuselimit=1, reflectlimit=2, refractlimit=2, volumelimit=0))
+        for name, depth, expected in (
+            ("karma:object:volumelimit", 6, {"bounces": 6, "volume_bounces": 7}),
+            ("karma:object:refractlimit", 16, {"bounces": 17, "volume_bounces": 1}),
+            ("karma:object:refractlimit", 1, {"bounces": 6, "volume_bounces": 1}),
+            ("ri:attributes:trace:maxspeculardepth", 11, {"bounces": 12, "volume_bounces": 1}),
+        ):
+            with self.subTest(name):
+                self.assertEqual(self.changes(low, prim("Xform", "group", f"int primvars:{name} = {depth}", prim("Cube", "box"))), expected)
+
     def test_deep_glass_is_as_clear_as_the_stage_asks(self):
         surface = 'uniform token info:id = "ND_standard_surface_surfaceshader"\nfloat inputs:transmission = 1\nfloat inputs:specular_roughness = 0'
         glass = prim("Material", "g", "token outputs:mtlx:surface.connect = </g/s.outputs:out>", prim("Shader", "s", surface, "token outputs:out"))

@@ -141,6 +141,12 @@ class Blur(SwitchTest):
                 self.shot(self.front(*prims))
                 self.assert_refused(self.front(*prims, shutter=OPEN), "motion", name)
 
+    def test_one_in_a_prototype_is_refused_only_if_an_instance_moves(self):
+        asset = prim("Xform", "asset", card("part", "int primvars:karma:object:xformsamples = 1"), specifier="class")
+        still, moving = (prim("Xform", name, body, metadata="instanceable = true\nreferences = </asset>") for name, body in (("a", ""), ("b", SLIDING)))
+        self.assert_refused(self.front(asset, still, moving, shutter=OPEN), "motion", "karma:object:xformsamples")
+        self.shot(self.front(asset, card("other", SLIDING), still, shutter=OPEN))
+
     def test_karmas_usual_settings_pass_where_samples_give_the_blur(self):
         usual = settings('token karma:object:vblur = "No Velocity Blur"', 'token karma:object:instance_vblur = "No Velocity Blur"')
         self.assertGreater(self.width(deforming(attribute("vector3f[] velocities", dict.fromkeys(range(3), [(24, 0, 0)] * 4))), usual), 1.3)
@@ -159,6 +165,13 @@ class NothingToActOn(SwitchTest):
             with self.subTest(line):
                 self.shot(self.front(holder(line), *made_of()))
                 self.assert_refused(self.front(holder(line), *subject), "lights" if holder is lamp else "outputs", name)
+
+    def test_a_lights_texture_is_a_texture(self):
+        self.write("sky.pfm", "PF\n1 1\n-1\n" + "AAA?" * 3)
+        plain = settings("bool arnold:global:ignore_textures = 1")
+        self.shot(self.front(card("wall"), SKY, plain))
+        sky = prim("DomeLight", "sky", "asset inputs:texture:file = @./sky.pfm@")
+        self.assert_refused(self.front(card("wall"), sky, plain), "outputs", "arnold:ignore_textures")
 
     def test_the_subject_may_be_read_by_another_process(self):
         crowd = [card(f"card{number}") for number in range(1500)]

@@ -11,6 +11,7 @@ from pxr import Sdf, UsdGeom
 from composition.prim_types import type_of
 from composition.traversal import compose, inverse_of
 from context import Context
+from controls.idle import BLURRED, CARRIED, MOVING, TEXTURED
 from geometry.curve_records import in_records
 from geometry.curves import read_curves, stretch_in
 from geometry.meshes import read_mesh
@@ -141,6 +142,10 @@ class ItemWriter:
         numbers = {} if copies.first_number is None else {"first_number": copies.first_number}
         for batch in copies.transforms if parts or prototype.lights else ():
             transforms = keys_of_copies(self._context, copies.prim, copies.scope, batch)
+            if parts and prototype.is_asset and transforms.shape[1] > 1:
+                self._context.subjects.update((BLURRED, MOVING, CARRIED))
+            if any(light.file for light, _ in prototype.lights):
+                self._context.subjects.add(TEXTURED)
             for part in parts:
                 key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
                 if transforms.shape[1] > 1 and self._context.shutter().drifts:

@@ -36,7 +36,7 @@ OF_ANY_PRIM = {
         diffusequality reflectquality refractquality sssquality volumequality volumevblurlatticequality lightsource_samplingquality
         dicingquality dicingdepth dicingdepthmin dicingdepthmax dicingpredisplace dicingzimportance varianceaa_*
         causticsenable causticsroughnessclamp fakecausticsbsdfenable volumesteprate volumeshadowsteprate volumefilter volumefilterwidth
-        volumevblurmode volumesamplingchannel volumeuniformsamples ssslimit volumelimit limitcomponents thinwallatrefractlimit
+        volumevblurmode volumesamplingchannel volumeuniformsamples limitcomponents thinwallatrefractlimit
         internalreflectenable lightsubset smoothp bumpshadowterminator blurstyle treat_as_lightsource portaldomelights stencilthresh
         tracesets custom_tracesets baker_* outline_* hdrprimid
     """,

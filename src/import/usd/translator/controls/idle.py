@@ -16,7 +16,8 @@ GLASS, TEXTURED, BUMPED, DEFOCUSED = "glass", "textured", "bumped", "defocused"
 # The ways in which what is BLURRED may move: by its transform, by the samples of its points, or by its velocities alone.
 # The last two are those of a point instancer's instances.
 MOVING, DEFORMING, COASTING, SWARMING, SWARM_COASTING = "moving", "deforming", "coasting", "swarming", "swarm coasting"
-MOTIONS = (BLURRED, MOVING, DEFORMING, COASTING, SWARMING, SWARM_COASTING)
+CARRIED = "carried"  # A prototype that some instance moves.
+MOTIONS = (BLURRED, MOVING, DEFORMING, COASTING, SWARMING, SWARM_COASTING, CARRIED)
 KINDS = {
     **dict.fromkeys((SHAPE, MESH, DISPLACED, CURVES, POINTS, GLASS), "geometry"),
     SEEN: "visibility",
@@ -137,6 +138,7 @@ IDLE: dict[str, dict[str, tuple[Any, ...]]] = {
     SHAPE: {
         **_all("arnold:", "invert_normals", 0),
         **_all("karma:object:", "diffuselimit reflectlimit", _is_not_zero),
+        **_all("karma:object:", "volumelimit ssslimit", lambda *_: True),  # A test keeps them at hand for ../shot/own_depths.py.
         **_all("karma:object:", "volumeuniform isportal", 0),
         **_all("karma:object:", "lightsource_*scale", 1),
         **_all("ri:attributes:trace:", "max*depth", _is_not_zero),

@@ -27,6 +27,7 @@ from controls.rules import rules_of
 from controls.unread import Surroundings, refuse_unread, with_controls_of
 from geometry.movers import change_of_form, deforms
 from shading.looks import Look
+from shot.own_depths import depths_among
 
 FORMS = {"BasisCurves": CURVES, "Points": POINTS, "Volume": VOLUME, "Sphere": SHAPE}
 
@@ -54,9 +55,14 @@ def check_gprim(context: Context, prim: Usd.Prim, scope: Scope, looks: list[Look
     subjects = [FORMS.get(type_of(prim), MESH), SHAPE, SEEN, *sorted({subject for look in looks for subject in look.subjects})]
     subjects += _motions_of(context, prim, scope)
     context.subjects.update(subjects)
-    if scope.controls and prim.HasAPI(UsdLux.LightAPI) and context.get(prim, "inputs:intensity"):
+    if not scope.controls:
+        return
+    context.subjects.update(depths_among({name: one for name, one in scope.controls.items() if one.reaches(prim)}))
+    if prim.HasAPI(UsdLux.LightAPI) and context.get(prim, "inputs:intensity"):
         subjects.append(LIGHT)
-    refuse_unread(context, prim, scope.controls, read, subjects)
+    # A prototype does not know whether its instances move.
+    if_carried = [one for one in (BLURRED, MOVING) if one not in subjects] if scope.prototypes and scope.blur_scale else []
+    refuse_unread(context, prim, scope.controls, read, [*subjects, *if_carried], if_carried)
 
 
 def check_light(context: Context, prim: Usd.Prim, scope: Scope, read: Collection[Sdf.Path]) -> None:
@@ -78,11 +84,9 @@ def _motions_of(context: Context, prim: Usd.Prim, scope: Scope) -> list[str]:
         return []
     has_speeds = bool(speeds_named(prim, "velocities") or speeds_named(prim, "angularVelocities"))
     changes_form = (has_speeds or deforms(context, prim, scope)) and change_of_form(context, prim, scope, lambda _: None)
-    # A prototype does not know whether its instances move.
-    moves = scope.motion or (scope.prototypes and context.stage.is_animated)
     holds = {
-        BLURRED: moves or changes_form or type_of(prim) == "Volume",
-        MOVING: moves,
+        BLURRED: scope.motion or changes_form or type_of(prim) == "Volume",
+        MOVING: scope.motion,
         DEFORMING: changes_form,
         COASTING: changes_form and has_speeds and not _has_samples_to_blend(context, prim),
     }

@@ -14,6 +14,7 @@ from controls import harmless
 from controls.idle import (
     BLURRED,
     CAMERA,
+    CARRIED,
     DEFOCUSED,
     KINDS,
     LIGHT,
@@ -110,8 +111,10 @@ class Surroundings:
         return list(filter(None, names))
 
 
-def refuse_unread(context: Context, prim: Usd.Prim, controls: Controls, read: Collection[Sdf.Path], subjects: Sequence[str]) -> None:
-    """`subjects` are all that the prim is. The first has the controls that are not known."""
+def refuse_unread(
+    context: Context, prim: Usd.Prim, controls: Controls, read: Collection[Sdf.Path], subjects: Sequence[str], if_carried: Collection[str] = ()
+) -> None:
+    """`subjects` are all that the prim is. The first has the controls that are not known, and those `if_carried` hold only if an instance moves."""
     used = {(path.GetPrimPath(), name) for path in read if (name := control_name(path.name))}
     get = Surroundings(context, prim, controls)
     for name, control in controls.items():
@@ -123,8 +126,8 @@ def refuse_unread(context: Context, prim: Usd.Prim, controls: Controls, read: Co
                 continue
             whose = "" if is_own else f", from {control.owner},"
             refusal = Refusal(str(prim.GetPath()), KINDS[subject], f"its {name}{whose} is ignored", name)
-            if awaited:
-                context.refuse_if_stage_has(awaited, refusal)
+            if awaited or subject in if_carried:
+                context.refuse_if_stage_has(awaited or CARRIED, refusal)
             elif subject not in MOTIONS or context.shutter().is_open:
                 context.unsupported(prim, refusal.kind, refusal.text, name)
 

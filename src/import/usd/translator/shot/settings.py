@@ -12,6 +12,7 @@ from shading.color_spaces import ACESCG, LINEAR, Space, named_space
 from shot.effort import effort_keys
 from shot.lights import group_name
 from shot.output_controls import check_file_options, is_deep
+from shot.own_depths import deepened
 from shot.render_vars import ALWAYS_THERE, layers_of
 
 # All products share one image, so they must agree in these and in their camera.
@@ -54,9 +55,14 @@ class RenderSettings:
         self._products = [product for product in products if self._shares_the_frame(product)]
         aovs = self._aovs(self._products)
         self.has_vectors = "motion" in aovs or "closest_motion" in aovs
-        self.shot_keys = effort | {"aovs": aovs, "planar_depth": "depth" in aovs or "closest_depth" in aovs}
+        self._keys = effort | {"aovs": aovs, "planar_depth": "depth" in aovs or "closest_depth" in aovs}
         if self._space == ACESCG:
-            self.shot_keys["color_space"] = "acescg"
+            self._keys["color_space"] = "acescg"
+
+    @property
+    def shot_keys(self) -> dict[str, object]:
+        """The depths are final only once the whole stage has been read."""
+        return deepened(self._keys, self._context.subjects)
 
     def or_those_at(self, path):
         """For a stage whose settings may be in a payload, where they are met too late to choose what is drawn."""
