@@ -10,10 +10,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
-- [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
-- [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
@@ -183,6 +181,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Some concave polygons were filled in](concave-polygons-filled.md)
 - [With `--copies`, a replaced file was missed](copies-misses-edit.md)
 - [A cropped EXR was stretched over all of uv](cropped-exr-stretched.md)
+- [A cube map was taken for a latitude-longitude map](cube-map-taken-for-latlong.md)
 - [Curves were not displaced, and points were by a multiple of their radius](curves-and-points-displaced-wrongly.md)
 - [Cut-outs were shrunk to 1,024 texels in silence](cut-out-shrunk-to-1024.md)
 - [Cut-outs and maps of opacity took the nearest texel](cut-outs-take-the-nearest-texel.md)
@@ -204,6 +203,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`link/../x` was taken for another file](dots-after-a-link.md)
 - [Every render layer has the fog](every-layer-has-the-fog.md)
 - [Every level of detail is drawn at once](every-level-of-detail-is-drawn.md)
+- [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [A set that only glows got the default lights while the glow was off](faded-glow-turns-default-lights-on.md)
 - [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
 - [A far camera saw a glowing surface through what covered it](far-camera-sees-through-covers.md)
@@ -234,6 +234,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A glowing pane lost the light beyond it at the last bounce](glowing-pane-loses-light.md)
 - [glTF's attenuation tinted the opaque and the metal parts of a material](gltf-attenuation-tints-opaque-parts.md)
 - [glTF's glass absorbed as if its node had no scale](gltf-glass-ignores-its-scale.md)
+- [A null in a glTF file was taken for the default](gltf-null-is-taken-for-a-default.md)
 - [glTF animation by pointer stands still](gltf-pointer-animation-stands-still.md)
 - [A glTF skin or morph blurred through five poses, however it moved](gltf-skin-blurs-through-five-poses.md)
 - [A glTF twin's edit went to another lamp](gltf-twins-swap-edits.md)
@@ -327,6 +328,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [What moved while the shutter was open was drawn standing still](moving-prims-drawn-still.md)
 - [Smoke that had velocities only where it was lost its mass](moving-smoke-loses-mass.md)
 - [Hiding one object could hide another](names-collide.md)
+- [Glass within glass refracted as if it were in air, and Arnold's priorities were dropped](nested-glass-refracts-as-in-air.md)
 - [A name's new scene was rendered with its removed scene's camera and lights](new-scene-gets-removed-shot.md)
 - [A normal map under a texture transform was lit from the wrong side](normal-map-turns-with-its-uv.md)
 - [A normalized light that changes size within the shutter gains or loses power](normalized-light-gains-power.md)
@@ -378,6 +380,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`restore` of a removed backup exited 0 on the farm that came from it](restore-of-a-removed-backup-exits-0.md)
 - [`restore` exited 0 on a mirror that lacked the backup's scene and image](restore-of-an-unfinished-mirror-exits-0.md)
 - [After a restore, a job's number goes to another artist's job](restore-reuses-job-number.md)
+- [In a sharp frame, a small curve has only the vectors of its axis](rolling-curve-has-no-vectors.md)
 - [Rough solid glass shows twice a light that it does not shade](rough-glass-shows-unshaded-light-twice.md)
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md)
@@ -396,10 +399,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Curves with too few points were dropped or shortened](short-curves-vanish.md)
 - [A sequence lost its `shutter` with its file, and long lists took quadratic time](shot-file-is-outlined-again.md)
 - [A shot file that was keyed as a whole lost its lights](shot-keyed-whole.md)
+- [A stand-in for an unseen shape reaches the picture](shot-shows-a-stand-in.md)
 - [A mesh light that shrank fiftyfold shone out of its case](shrinking-mesh-light-leaves-its-surface.md)
 - [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
 - [One artist's `shutter` changed what a pushed name meant](shutter-moves-name.md)
 - [A lamp shone through a near shade, and very bright light was cut](silent-limits.md)
+- [Three more values are dropped with exit 0](small-controls-still-dropped.md)
 - [Small parts of a large subdivision mesh were not round](small-parts-not-round.md)
 - [Plain smoke ignored `displayOpacity`, and a field named `displayColor`](smoke-ignores-display-opacity.md)
 - [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md)
@@ -855,6 +860,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
 - [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
+- [Smoke was refused for a fast voxel that carried none of it](stray-speed-is-refused.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)

@@ -143,9 +143,9 @@ class ItemWriter:
         for batch in copies.transforms if parts or prototype.lights else ():
             transforms = keys_of_copies(self._context, copies.prim, copies.scope, batch)
             if parts and prototype.is_asset and transforms.shape[1] > 1:
-                self._context.subjects.update((BLURRED, MOVING, CARRIED))
+                self._context.findings.subjects.update((BLURRED, MOVING, CARRIED))
             if any(light.file for light, _ in prototype.lights):
-                self._context.subjects.add(TEXTURED)
+                self._context.findings.subjects.add(TEXTURED)
             for part in parts:
                 key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
                 if transforms.shape[1] > 1 and self._context.shutter().drifts:

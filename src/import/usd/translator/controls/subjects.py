@@ -54,10 +54,10 @@ def check_gprim(context: Context, prim: Usd.Prim, scope: Scope, looks: list[Look
         return
     subjects = [FORMS.get(type_of(prim), MESH), SHAPE, SEEN, *sorted({subject for look in looks for subject in look.subjects})]
     subjects += _motions_of(context, prim, scope)
-    context.subjects.update(subjects)
+    context.findings.subjects.update(subjects)
     if not scope.controls:
         return
-    context.subjects.update(depths_among({name: one for name, one in scope.controls.items() if one.reaches(prim)}))
+    context.findings.depths.update(depths_among({name: one for name, one in scope.controls.items() if one.reaches(prim)}))
     if prim.HasAPI(UsdLux.LightAPI) and context.get(prim, "inputs:intensity"):
         subjects.append(LIGHT)
     # A prototype does not know whether its instances move.
@@ -75,7 +75,7 @@ def check_instancer(context: Context, prim: Usd.Prim, scope: Scope) -> None:
     """Judges only the controls of its instances' motion. The shapes in its prototypes inherit the rest."""
     of_instances = {DEFORMING: SWARMING, COASTING: SWARM_COASTING}
     if subjects := [of_instances[one] for one in _motions_of(context, prim, scope) if one in of_instances]:
-        context.subjects.update(subjects)
+        context.findings.subjects.update(subjects)
         refuse_unread(context, prim, {name: one for name, one in scope.controls.items() if rules_of(name)}, (), subjects)
 
 

@@ -14,17 +14,13 @@ KEYS = {
 }
 
 
-def depths_among(controls: Controls) -> Iterator[str]:
-    """Gives each depth as a subject, such as "bounces=17". A depth counts indirect bounces, so the shot's limit is one more."""
+def depths_among(controls: Controls) -> Iterator[tuple[str, int]]:
+    """Gives each with the shot's key. A depth counts indirect bounces, so the shot's limit is one more."""
     for name in KEYS.keys() & controls.keys():
         for depth in controls[name].values:
             if isinstance(depth, int | float) and depth >= 0:
-                yield f"{KEYS[name]}={math.ceil(min(depth + 1, MOST[KEYS[name]]))}"
+                yield KEYS[name], math.ceil(min(depth + 1, MOST[KEYS[name]]))
 
 
-def deepened(keys: dict[str, Any], subjects: Collection[str]) -> dict[str, Any]:
-    raised = dict(keys)
-    for key, _, depth in (subject.partition("=") for subject in subjects):
-        if depth and key in raised:
-            raised[key] = max(raised[key], int(depth))
-    return raised
+def deepened(keys: dict[str, Any], depths: Collection[tuple[str, int]]) -> dict[str, Any]:
+    return {key: max([value, *(depth for its, depth in depths if its == key)]) for key, value in keys.items()}

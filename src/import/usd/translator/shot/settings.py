@@ -62,7 +62,7 @@ class RenderSettings:
     @property
     def shot_keys(self) -> dict[str, object]:
         """The depths are final only once the whole stage has been read."""
-        return deepened(self._keys, self._context.subjects)
+        return deepened(self._keys, self._context.findings.depths)
 
     def or_those_at(self, path):
         """For a stage whose settings may be in a payload, where they are met too late to choose what is drawn."""
