@@ -215,6 +215,9 @@ TEST_F(Store, APushIsRefusedWhileItIsFull) {
   const Time began = timeline_.now();
   EXPECT_TRUE(run_until(is_told, 20s)) << artist.describe();
   run_for(began + 20s - timeline_.now());
+  // The client asks a standby now and then, but the leader's answer must still give the cause.
+  run_until([&] { return artist.describe().find("does not lead") == std::string::npos; }, 5s);
+  EXPECT_TRUE(is_told()) << artist.describe();
   EXPECT_THAT(ask_about_the_farm().store().trouble(), HasSubstr("it is full"));
   ASSERT_TRUE(run_until([&] { return refused_pushes_ > 0; }, 15s));
   bucket_.is_full = false;
