@@ -83,6 +83,12 @@ class Lights(SwitchTest):
         self.assert_refused(rig(), "lights", "arnold:exposure")
         self.shot(rig("float inputs:exposure = 2"))
 
+    def test_arnolds_normalize_overrules_usdluxs(self):
+        wide = "float inputs:width = 3"
+        for value in (1, 0):
+            both = f"bool primvars:arnold:normalize = {value}", f"bool inputs:normalize = {1 - value}"
+            self.assertEqual(self.light(wide, *both), self.light(wide, f"bool inputs:normalize = {value}"))
+
     def test_karmas_contributions_are_read_under_any_prefix(self):
         as_input, as_primvar = (self.light(f'string {prefix}:karma:light:contribs = "-reflect"') for prefix in ("inputs", "primvars"))
         self.assertEqual(as_primvar, as_input)

@@ -64,12 +64,19 @@ class LightInputs:
             return to_rec709(color, *space)
         return color
 
+    def _arnolds(self, name: str) -> Any:
+        """Arnold's own parameters overrule UsdLux's, as they do in Arnold. On a mesh those names mean nothing."""
+        return None if self.prim.IsA(UsdGeom.Gprim) else self.control(f"arnold:{name}")
+
+    def _overruled(self, name: str, default: Any) -> Any:
+        return self(name, default) if (own := self._arnolds(name)) is None else own
+
+    def is_normalized(self) -> bool:
+        return bool(self._overruled("normalize", False))
+
     def luminance(self) -> Array:
-        """Arnold's own three factors overrule UsdLux's, as they do in Arnold. On a mesh those names mean nothing."""
-        own = {} if self.prim.IsA(UsdGeom.Gprim) else {name: self.control(f"arnold:{name}") for name in ("intensity", "exposure", "color")}
-        intensity, exposure = (self(name, usual) if own.get(name) is None else own[name] for name, usual in (("intensity", 1), ("exposure", 0)))
-        brightness = intensity * 2**exposure
+        brightness = self._overruled("intensity", 1) * 2 ** self._overruled("exposure", 0)
         if brightness < 0:
             self.context.unsupported(self.prim, "lights", "a light of negative intensity gives no light")
-        color = self.color("color" if own.get("color") is None else self._controls["arnold:color"], (1, 1, 1))
+        color = self.color("color" if self._arnolds("color") is None else self._controls["arnold:color"], (1, 1, 1))
         return clipped_light(color * brightness, self.context.renders_in_acescg)[:3]

@@ -123,7 +123,7 @@ def read_any_light(get: LightInputs, scope: Scope, kind: str, is_seen_by_default
         path=str(prim.GetPath()),
         kind=kind,
         luminance=get.luminance() * visibility.scale,
-        normalize=get("normalize"),
+        normalize=get.is_normalized(),
         sizes={},
         beam={},
         keys=_keys_of(get) | visibility.keys,
