@@ -7,6 +7,8 @@
 namespace ferry::testing {
 namespace {
 
+constexpr size_t kPromisedSolids = 17;  // In docs/shots.md.
+
 // So many materials absorb, and there are so many priorities and indices. One of the two objects
 // does not shade the light.
 class SolidsOfARay : public ::testing::TestWithParam<std::pair<uint32_t, uint32_t>> {
@@ -86,7 +88,7 @@ TEST_P(SolidsOfARay, AreThoseOfAnEndlessListOrElseRefusedForTheirDepth) {
         // Only where the medium alone tells solids apart does a ray leave one that it is not in.
         if (!from_outside && !all_.empty() && (variety > 1 || random.chance(0.8f)))
           solid = all_[random.below(all_.size())];
-        if (!from_outside && all_.empty()) continue;
+        if (!from_outside && all_.empty() && variety > 1) continue;
         const SolidStack stack_before = stack_;
         const float before = winner(false).ior;
         cross(solid, from_outside);
@@ -107,7 +109,7 @@ TEST_P(SolidsOfARay, AreThoseOfAnEndlessListOrElseRefusedForTheirDepth) {
       }
     } catch (const UnfitRay&) {
       ++refusals;
-      ASSERT_GT(deepest, SolidStack::kCapacity) << path;
+      ASSERT_GT(deepest, kPromisedSolids) << path;
     }
   }
   EXPECT_GT(refusals, 0);
