@@ -139,3 +139,30 @@ A second reader, a model that had written none of them, compared each with its f
 
 **The new tests since 1e0a95e1** all assert something. `FramesOption` guards the result of a faster parser, and passes on the slower one, as its bug's file says.
 `FileVersions.SoDoesANewFileThatMayHideOneThatWasRead` gave the file system's clock 10 ms, and that clock was seen 11 ms behind. It never failed, but now waits for the clock itself.
+
+## Since 0.2.0
+
+A reader who had written none of them compared every older test and checker that changed after 98a71f27 with its former text, up to 41faba15. No former test was run, unless a row says so.
+
+| Check | Was the former wrong? | Is the new one as strict? |
+|---|---|---|
+| The simulator's [streams](streams-of-chance.md) | It depended on luck | Yes. Every chance, range and limit is as it was. The client now follows a standby's hint, and still turns to a random coordinator when it has none |
+| Fixed frames in scripted tests | No, but each change to a role drew them anew | As strict for one frame of middling cost. They no longer meet a narrow view, fog or mattes by chance, which is left to the seeds |
+| The flood's seed 2 | It had to fail, and so depended on luck | Stricter. Seed 2 must now keep every promise, and a script shows the open bug with the same bound |
+| Known bugs over eight timings | One run could call a bug gone | Yes, with the same bounds. Their other assertions hold in each timing that is played |
+| `kLossInARewind` for `kShortOfCopies` | It needed a poll to catch a brief state | Yes for the promises, which are checked on the same 32 seeds. It now proves the fault and not its effect. Four other tests still demand `kShortOfCopies` |
+| `APushIsRefusedWhileItIsFull` | Yes. Its former check, put back, failed 19 of 40 timings, each time on a standby's answer | **It was weaker:** one right answer at any time passed. The leader's answer at 20 s must now give the cause again, which held in 40 of 40 timings |
+| Callers of `await_progress` | They relied on the kernel's speed | Yes. `lasting` only adds samples, and the job must still be running at the fault |
+| `ReleasedFarm`'s cancel by an old number | Yes, on a faster kernel | Slightly weaker, since the job is now paused. `test_upgrade.py` cancels a running job by an old number |
+| The three tests of [going back](going-back.md) | Their feature is gone | Each asserted only what an earlier release would find. That such a release refuses the farm was tried by hand, and no test runs one |
+| `SolidsOfARay` | The stack has changed | **It was weaker** in two ways, which are mended: it took its limit from the code, and never left a solid from an empty stack. With one absorbing material the limit has fallen from 22 to 17, as [the design](nested-glass.md) has. It has risen from 14, 6 and 4 with more |
+| `test_more_solids_than_a_ray_can_remember` | It became so, since like solids in a row count as one | Yes, with two materials |
+| `Mattes`, at the end of a round | No | Yes. The half that it lost is in `FilmParts.ForgetOnlyAtTheEndOfARound` |
+| The probe's exemptions | No | Yes. `up_axis` and `keeps_intensity` never reach a job, and no texture can drive `glass_priority` |
+| USD controls and a pass that had to be refused | They became so, since those are now read or harmless | Yes. Each control gave way to another that is refused, and the pass must leave every bit |
+| Surfaces with both models' inputs | They became so | Yes. The expected pictures are the same |
+| Three tests that were known bugs: two of lagging copies, and an EXR's alpha | No | Stricter |
+
+The other changes are renames, new signatures and added cases. `spec/` changed in a comment, and `bench/guards` did not change.
+
+**Chance.** 79 scripted tests, among them `Store`, `Stalls`, `StoreOutage`, `SmallStore`, `WorkUnderWay` and the floods, passed with `FERRY_SIMULATOR_TIMING` at 101, 102 and 103.

@@ -14,3 +14,5 @@
 **Test.** `system.usd_schemas.OfHosts`, which fails on 98a71f27.
 
 **Cost.** A schema that a later Houdini adds for its editors will need `--allow` until it is listed.
+
+**Attempts to break it.** An independent tester applied fourteen hosts' schemas to a mesh, and a deformer to a group, an untyped prim and an instance. None was dropped, and `--allow` took a multiple-apply schema by its name. A studio's own schema with a word such as "Crowd" in its name is refused. Eleven stages with back plates, on the camera in use, on another and in an instance, were refused just where a plate would be seen.

@@ -12,4 +12,4 @@
 
 **Test.** `system.usd_effort.Choices.test_arnolds_rendering_space_overrules_usds`.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester tried six names of spaces, and `ArnoldOptions` in place of settings. Each was read rightly or refused by name.

@@ -13,3 +13,5 @@
 **Test.** `system.usd_cube_maps`, which was seen to fail without the fix, and `import.SkyLayout.*`.
 
 **Cost.** A cube map takes a third more texels as a latitude-longitude map.
+
+**Attempts to break it.** An independent tester wrote a tiled, mip-mapped EXR cube whose colours are their directions, and compared a mirror ball under it with the same sky as a latitude-longitude map. The mean difference was at most 0.0005 in a dome, in a Z-up stage and in a shot's sky. A TIFF cube and an angular map were refused by name.

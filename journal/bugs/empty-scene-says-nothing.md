@@ -14,3 +14,5 @@ character may be hidden for some frames. Geometry that is missing because Ferry 
 **Test.** `tests/system/importing/test_empty_scenes.py`. Its two tests of the warning were seen to fail without the fix.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester tried a bare layer, a stage with only a camera, an instancer with no instances and an instance of an empty asset. Each gave the warning. A stage whose only mesh is hidden by a primvar does not, since a shot may show that mesh.

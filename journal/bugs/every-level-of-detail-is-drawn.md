@@ -14,3 +14,5 @@ A test now fails if the library has a schema with no verdict. See [the decision]
 **Test.** `system.usd_schemas.LevelsOfDetail`, which fails on 98a71f27, and `Verdicts`.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester tried roots in native instances, point instancers and payloads, overrides from above, lights as levels, an inactive level, stages large enough for several processes, and an animated index on a farm, whose three frames had one machine's bits. Each showed the right level. A missing file of a level that is not shown still refuses the stage if it is a reference, or lies within an instance.

@@ -15,3 +15,5 @@ To divide every EXR would be wrong: pbrt takes the channels as they are, and ski
 `system.texture_files.ExrAlpha`, which were seen to fail without the fix.
 
 **Cost.** An EXR that one material cuts by, and another uses without its alpha, is stored twice. An EXR whose colours were saved straight, against the convention, is now too bright at a cut-out's soft edges.
+
+**Attempts to break it.** An independent tester tried one node and two, UDIM tiles, a scale, a threshold, another colour space, and MaterialX with and without `unpremult`. Each colour was divided once, and it was not divided where the opacity came from another file or from none.

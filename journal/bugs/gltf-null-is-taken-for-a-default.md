@@ -13,3 +13,5 @@
 **Test.** `import.GltfBadInput.AValueOfAnotherTypeIsNeverTakenForItsDefault`, which was seen to fail without the fix. It puts each other type in each place of a file.
 
 **Cost.** A file that has null where its author meant the default is now refused, until that member is deleted.
+
+**Attempts to break it.** An independent tester put `null` in sixteen places. Each value that Ferry reads was refused with its place, and a null name, `extras` or copyright passed. A null `extensions` or texture is refused too, though no number is at stake there.

@@ -12,4 +12,4 @@
 
 **Test.** `system.usd_variables.Options`.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester tried Karma's beauty with husk's usual options, its albedo and its depth, which were read. Expressions with the prefixes `unoccluded;` and `holdouts;` were refused by name.

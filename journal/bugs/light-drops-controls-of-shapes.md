@@ -16,3 +16,5 @@ that it reads under any prefix, and reads four more switches for the camera. See
 **Test.** `system.usd_switches.Lights`, which fails on 98a71f27.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester tried twenty controls on a light, nearly all of them also on its group, and eighteen more on the light alone. An inherited `arnold:exposure` and a light's own `arnold:normalize` were dropped, which is [now fixed](small-controls-still-dropped.md). A group's switches of visibility are taken to be for its shapes, so they show no light to the camera.

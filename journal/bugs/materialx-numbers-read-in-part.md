@@ -14,3 +14,5 @@ Editors' notes such as `ldx_value`, which were refused, are now passed over.
 **Test.** `system.usd_materialx_files.Documents.test_a_value_must_parse_whole_as_its_type`, which fails on 98a71f27.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester tried 23 spellings of floats and colours. Only a number too large for a float was misread, which is [now fixed](small-controls-still-dropped.md).

@@ -16,3 +16,5 @@ See [the decision](../unread-inputs-and-schemas.md).
 **Test.** `system.usd_unread_inputs.Refused`, which fails on 98a71f27, and `NotRefused`.
 
 **Cost.** A stage with an input that no renderer reads now needs `--allow` and that input's name.
+
+**Attempts to break it.** An independent tester gave about thirty inputs to Arnold's and MaterialX's image, normal map and surface nodes, and read each place that asks only whether an input is connected. Constant `uvcoords` of an `arnold:image` were dropped, which is [now fixed](small-controls-still-dropped.md).

@@ -15,3 +15,5 @@ See [the decision](../switches-and-idle-controls.md).
 **Test.** `system.usd_switches.Blur`, and `NothingToActOn.test_settings_that_wildcards_took_for_effort_are_refused`. They fail on 98a71f27.
 
 **Cost.** A measure of effort that is on no list is now refused, until `--allow` names it.
+
+**Attempts to break it.** An independent tester tried five switches of blur on a shape, its parent, an instance and the settings, and eighteen switches of the settings. A switch within a prototype depended on the order of the instances, which is [now fixed](controls-judged-by-part-of-the-stage.md).

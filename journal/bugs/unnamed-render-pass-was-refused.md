@@ -12,4 +12,4 @@
 
 **Test.** `system.usd_outputs.Outputs.test_a_pass_that_nobody_named_changes_nothing`, and `system.usd_effort.Choices` for the warning.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester tried a pass with a matte collection, and two settings of which the stage names neither. The first passed, and the second gave its warning.

@@ -14,3 +14,5 @@ A mesh light is not exempt, since it shines all the same. A fault of a prototype
 **Test.** `system.usd_bystanders.UnseenShapes`, which fails on 98a71f27.
 
 **Cost.** A shot that shows such a shape [is refused](shot-shows-a-stand-in.md).
+
+**Attempts to break it.** An independent tester tried hidden shapes in native instances and point instancers, beside seen ones with the same material, with missing and damaged files, and shown again by a shot, on one machine and on a farm. That found [two wrong pictures](shot-shows-a-stand-in.md). Four things still refuse a stage though no ray sees them, each by name: a damaged texture or grid, a face's bad index, a renderer's procedural, and a misfit primvar in a prototype that only its instance hides.
