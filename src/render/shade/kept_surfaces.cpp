@@ -56,15 +56,17 @@ uint32_t word_of(const void* words, size_t index) {
 // Each group of words is a mask of those that differ, and then those.
 template <PlainData Record>
 uint8_t* put_changes(const Record& record, uint8_t* next) {
-  static constexpr auto kUsual = std::bit_cast<std::array<uint32_t, sizeof(Record) / 4>>(Record{});
-  for (size_t first = 0; first < kUsual.size(); first += kWordsInAGroup) {
+  static_assert(sizeof(Record) % 4 == 0);
+  static constexpr Record kUsual{};
+  constexpr size_t kWords = sizeof(Record) / 4;
+  for (size_t first = 0; first < kWords; first += kWordsInAGroup) {
     uint8_t* const head = std::exchange(next, next + 4);
-    const size_t end = min(first + kWordsInAGroup, kUsual.size());
+    const size_t end = min(first + kWordsInAGroup, kWords);
     uint32_t changed = 0;
 #pragma GCC unroll 32
     for (size_t i = first; i < end; ++i) {
       const uint32_t word = word_of(&record, i);
-      const uint32_t differs = word != kUsual[i] ? 1 : 0;
+      const uint32_t differs = word != word_of(&kUsual, i) ? 1 : 0;
       std::memcpy(next, &word, 4);
       next += size_t{4} * differs;
       changed |= differs << (i - first);

@@ -35,7 +35,7 @@ class Pictures(FarmTest):
     def assert_is_a_render(self, pilot, *options):
         """The render has the options of the job, and the size and count of the pilot."""
         self.assertEqual(set(pilot["samples"].ravel()), {1})
-        size = "%dx%d" % pilot.frame
+        size = "{}x{}".format(*pilot.frame)
         reference = read_exr(self.folder / self.reference("baked", *options, "--resolution", size, "--spp", 1))
         self.assertEqual(pilot.window, reference.window)
         self.assertGreater(reference["G"].std(), 0)
