@@ -179,6 +179,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An instancer's copies of a volume count once if they lie in exactly one place](coincident-smoke-counts-once.md)
 - [Colour spaces were ignored on primvars and lights](colour-space-ignored.md)
 - [Some concave polygons were filled in](concave-polygons-filled.md)
+- [Three controls are judged by only a part of the stage](controls-judged-by-part-of-the-stage.md)
 - [With `--copies`, a replaced file was missed](copies-misses-edit.md)
 - [A cropped EXR was stretched over all of uv](cropped-exr-stretched.md)
 - [A cube map was taken for a latitude-longitude map](cube-map-taken-for-latlong.md)
@@ -404,7 +405,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
 - [One artist's `shutter` changed what a pushed name meant](shutter-moves-name.md)
 - [A lamp shone through a near shade, and very bright light was cut](silent-limits.md)
-- [Three more values are dropped with exit 0](small-controls-still-dropped.md)
+- [Four more values are dropped with exit 0](small-controls-still-dropped.md)
 - [Small parts of a large subdivision mesh were not round](small-parts-not-round.md)
 - [Plain smoke ignored `displayOpacity`, and a field named `displayColor`](smoke-ignores-display-opacity.md)
 - [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md)
