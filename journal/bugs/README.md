@@ -394,6 +394,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A shader's inputs in a USD layer are not checked](shader-inputs-pass-unread.md)
 - [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md)
 - [`--threads` decided whether an instancer was seen](shared-prototype-takes-first-visibility.md)
+- [A sharp bake gave a layer of zero vectors](sharp-bake-gives-no-vectors.md)
 - [A sharp frame of a stage with no shutter has no motion vectors](sharp-frame-has-no-vectors.md)
 - [A sharp frame's motion vectors leave out a keyed camera](sharp-frame-lacks-camera-vectors.md)
 - [`"shutter": 0` misses the frame's time if the camera's shutter leaves that out](sharp-frame-misses-its-time.md)
@@ -488,6 +489,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A nest that was both wide and large was misplaced](wide-nest-is-misplaced.md)
 - [A rectangle that widens within the shutter also widens its cone](widening-light-widens-its-cone.md)
 - [What an importer could not render ended in exit 0](wrong-pictures-exit-0.md)
+- [A Z-up stage's spot lost its own top](z-up-spot-loses-its-top.md)
 - [A Z-up stage has the defaults of a Y-up one](z-up-stage-has-y-up-defaults.md)
 
 ## Fixed: security
