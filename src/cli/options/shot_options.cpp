@@ -87,7 +87,8 @@ uint64_t ChosenShot::source(std::optional<double> time) const {
   const std::string path =
       std::filesystem::weakly_canonical(std::filesystem::absolute(name), error);
   // Nothing tells whether two pipes have carried the same shot, so each is a shot of its own.
-  const std::string place = error ? draw_request_key() : path;
+  const bool is_a_pipe = error || std::filesystem::is_other(path, error);
+  const std::string place = is_a_pipe ? draw_request_key() : path;
   return hash_text(time ? fmt::format("{}\n{}", place, *time) : place) | 1;
 }
 

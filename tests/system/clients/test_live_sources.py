@@ -4,6 +4,7 @@ import json
 import os
 import struct
 import subprocess
+import unittest.mock
 
 import numpy
 import OpenImageIO
@@ -162,6 +163,35 @@ class Stages(FollowingTest, UsdTest):
         self.assert_follows("a texture in a new folder", lambda: self.paint("maps/wood.png", 200))
         self.assert_follows("a grid", lambda: (self.folder / "later.vdb").rename(self.folder / "cloud.vdb"))
         self.assert_follows("a sublayer's removal", (self.folder / "extras.usda").unlink)
+
+    def test_a_layer_whose_path_has_an_unusual_space(self):
+        name = "shot\u3000one/lights\u00a0v2.usda"
+        self.layer(name, SKY)
+        self.open_live(self.stage(square("card"), metadata=f"subLayers = [@./{name}@]"))
+        self.assert_follows("the layer", lambda: self.layer(name, prim("DomeLight", "sky", "float inputs:intensity = 2")))
+
+    def test_files_that_come_to_hide_others_on_the_search_path(self):
+        def glow(folder, value):
+            node = element("surface_unlit", "glow", "surfaceshader", port("emission_color", "color3", value=f"{value}, 0, 0"))
+            self.write(f"{folder}/glow.mtlx", f'<materialx version="1.39">{node}</materialx>')
+
+        folders = os.pathsep.join(str(self.folder / name) for name in ("show", "library"))
+        self.enterContext(unittest.mock.patch.dict(os.environ, PXR_AR_DEFAULT_SEARCH_PATH=folders))
+        self.layer("library/rig.usda", SKY)
+        self.asset("library/prop.usda", 0, 0.5)
+        self.paint("library/wood.png", 200)
+        glow("library", 0.5)
+        paint = element("surfacematerial", "Paint", "material", port("surfaceshader", "surfaceshader", nodename="glow"))
+        self.write("look.mtlx", f'<materialx version="1.39" xmlns:xi="http://www.w3.org/2001/XInclude"><xi:include href="glow.mtlx"/>{paint}</materialx>')
+        self.layer("set/set.usda", prim("Xform", "set", metadata="payload = @prop.usda@"), metadata='defaultPrim = "set"')
+        looks = prim("Scope", "looks", metadata="references = @./look.mtlx@</MaterialX>"), textured("wood", "wood.png").replace("@./", "@")
+        cards = square("a", 2, 1, bound("/wood")), square("b", 4, 1, bound("/looks/Materials/Paint"))
+        self.open_live(self.stage(prim("Xform", "set", metadata="payload = @./set/set.usda@"), *looks, *cards, metadata="subLayers = [@rig.usda@]"))
+        self.assert_follows("the show's own prop", lambda: self.asset("show/prop.usda", 0, 0.2))
+        self.assert_follows("a prop beside the layer that names it", lambda: self.asset("set/prop.usda", 0, 0.9))
+        self.assert_follows("a sublayer beside the stage", lambda: self.layer("rig.usda", prim("DomeLight", "sky", "float inputs:intensity = 2")))
+        self.assert_follows("the show's own texture", lambda: self.paint("show/wood.png", 90))
+        self.assert_follows("the show's own include", lambda: glow("show", 0.25))
 
 
 def textured(name, file):

@@ -321,6 +321,16 @@ class Names(LibraryTest):
         self.detach("set", *TINY, "--supersede", "--artist", "ann")
         self.assertEqual([self.status(job)["state"] == "cancelled" for job in (plain, *spared)], [True, False, False, False])
 
+    def test_nor_is_one_that_came_through_a_named_pipe(self):
+        self.push("set", 1)
+        os.mkfifo(pipe := self.folder / "shot.json")
+        jobs = []
+        with concurrent.futures.ThreadPoolExecutor() as writers:
+            for seed in (1, 2):
+                writers.submit(pipe.write_text, json.dumps({"resolution": [512, 512], "spp": 60000, "seed": seed}))
+                jobs.append(self.detach("set", "--shot", pipe, "--supersede"))
+        self.assertNotIn("cancelled", [self.status(job)["state"] for job in jobs])
+
     def test_a_try_supersedes_only_one_at_the_same_time(self):
         shot = self.write("pan.json", '{"camera": {"fov": {"keys": {"1": 20, "50": 60}}}}')
         order = self.source("set.pbrt", 1), "--shot", shot, "--supersede", "--time"

@@ -47,6 +47,9 @@ def locate_image(context, attribute):
     if layer != stage.usd.GetRootLayer():  # Assets often have files of the same name.
         label = f"{layer.defaultPrim} {label}".strip()
     searched = _at_frame(context, attribute.GetCustomDataByKey(NAME_TO_SEARCH) or "").replace("\\", "/") if layer.anonymous else None
+    if searched and not asset.resolvedPath:
+        note_missing(searched, "")
+        note_tiles(searched, "", UDIM_MARK)
     if UDIM_MARK.search(asset.path):
         note_tiles(asset.path, layer.realPath, UDIM_MARK)
         if paths := _find_tiles(layer, asset.path) or (searched and _find_tiles(layer, searched)):
@@ -60,8 +63,8 @@ def locate_image(context, attribute):
 
 
 def with_slashes(asset: Sdf.AssetPath, attribute: Usd.Attribute, time: Usd.TimeCode) -> Sdf.AssetPath:
-    """In the place of backslashes, which tools on Windows write, unless those lead to a file. It notes a file that is missing."""
-    if asset.path and not asset.resolvedPath and not UDIM_MARK.search(asset.path):
+    """In the place of backslashes, which tools on Windows write, unless those lead to a file. It notes where the file is missing."""
+    if asset.path and not UDIM_MARK.search(asset.path):
         note_missing(asset.path, _layer_with_value(attribute, time).realPath)
     if asset.resolvedPath or "\\" not in asset.path:
         return asset

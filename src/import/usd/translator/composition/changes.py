@@ -5,6 +5,7 @@ reading can be stamped beforehand. But if no file has changed since the translat
 """
 
 import functools
+import itertools
 import os
 import re
 import stat
@@ -17,10 +18,12 @@ from stream import StageError, Stream
 TICK = 10_000_000  # In nanoseconds. A file's times may be so far behind the clock.
 BEGAN = time.time_ns() - TICK
 ASSET_IN_TEXT = re.compile(r"@([^@]*?)(?::SDF_FORMAT_ARGS:[^@]*)?@")
+STRAY_BYTE = re.compile("[\udc80-\udcff]")  # Python puts these in a path that is not UTF-8, which no record can hold.
 
 _first_seen: dict[str, tuple[int, int]] = {}
 _unreported: list[dict[str, object]] = []
 _sought: set[str] = set()
+_searchers: set[str] = set()
 
 
 def require_unchanged(*paths: str) -> None:
@@ -33,11 +36,24 @@ def require_unchanged(*paths: str) -> None:
 
 
 def note_missing(name: str, user: str) -> None:
-    """Notes each place where USD would look for a file that the layer at the path `user` names."""
-    for path in _places_of(name, user):
-        if path not in _sought and not os.access(path, os.R_OK):
+    """Notes each place where USD looks in vain for a file that the layer at the path `user` names.
+    A file that appears in one of them would hide any that was found later on the search path."""
+    for path in itertools.takewhile(lambda place: not os.access(place, os.R_OK), _places_of(name, user)):
+        if path not in _sought:
             _sought.add(path)
             _unreported.append({"path": path})
+
+
+def note_searches(layers: list[Sdf.Layer]) -> None:
+    """Notes where USD looked in vain for those of the layers that it found by a search, which keep their relative names."""
+    names = {layer.identifier.partition(":SDF_FORMAT_ARGS:")[0] for layer in layers}
+    if all(map(os.path.isabs, names)):
+        return
+    for layer in layers:
+        if layer.realPath not in _searchers:
+            _searchers.add(layer.realPath)
+            for name in layer.GetCompositionAssetDependencies():
+                note_missing(name, layer.realPath)
 
 
 def note_tiles(name: str, user: str, mark: re.Pattern[str]) -> None:
@@ -67,18 +83,19 @@ def note_failure(text: str) -> None:
 def report_files(stream: Stream) -> None:
     """Writes a record for each file that has been checked or noted since the last call."""
     for file in _unreported:
-        if str(file["path"]).isprintable():
+        if not STRAY_BYTE.search(f"{file['path']}{file.get('ending')}"):
             stream.write("file", **file)
     _unreported.clear()
 
 
 def _places_of(name: str, user: str) -> list[str]:
-    """A name that starts with neither a slash nor a dot is also looked for in the working folder, and on the search path."""
+    """Lists the places in the order of USD's search. A name that starts with neither a slash nor a dot is also
+    looked for in the working folder, and on the search path."""
     name = Ar.SplitPackageRelativePathOuter(name)[0].replace("\\", "/")
     folders = [os.path.dirname(Ar.SplitPackageRelativePathOuter(user)[0])]
     if not name.startswith(("./", "../")):
         folders += ["", *os.environ.get("PXR_AR_DEFAULT_SEARCH_PATH", "").split(os.pathsep)]
-    return sorted({os.path.abspath(os.path.join(folder, name)) for folder in folders})
+    return [os.path.abspath(os.path.join(folder, name)) for folder in folders]
 
 
 def _note_version(path: str, status: os.stat_result) -> None:

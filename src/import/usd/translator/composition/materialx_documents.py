@@ -97,6 +97,7 @@ def _read(path: str, depth: int) -> Element:
     for include in [child for child in root if child.tag == INCLUDE]:
         root.remove(include)
         places = beside(path, include.get("href", "")), include.get("href", "")
+        note_missing(places[1], path)
         found = filter(None, (Ar.GetResolver().Resolve(place).GetPathString() for place in places))
         document.importLibrary(_read(next(found, places[0]), depth + 1))
     _copy(root, document)

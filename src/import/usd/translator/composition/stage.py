@@ -6,7 +6,7 @@ import re
 from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.arcs import ArcMender
-from composition.changes import note_complaint, report_files, require_unchanged
+from composition.changes import note_complaint, note_searches, report_files, require_unchanged
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
 from composition.names import Names
@@ -199,7 +199,9 @@ class Stage:
 
     def check_files(self):
         """Of the layers that are loaded."""
-        paths = sorted(layer.realPath for layer in self.usd.GetUsedLayers() if not layer.anonymous)
+        layers = [layer for layer in self.usd.GetUsedLayers() if not layer.anonymous]
+        note_searches(layers)
+        paths = sorted(layer.realPath for layer in layers)
         require_unchanged(*paths)
         for path in paths:
             self.packages.require_whole(path)
