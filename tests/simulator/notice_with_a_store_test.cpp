@@ -70,6 +70,28 @@ TEST_F(NoticeWithAStore, ANewLeaderTrustsTheStoreNoMore) {
   expect_nothing_lost();
 }
 
+class NoticeDuringAnElection : public NoticeWithAStore,
+                               public testing::WithParamInterface<Duration> {};
+
+TEST_P(NoticeDuringAnElection, TheLastWorkersStoreAgainWhatTheStoreHasLost) {
+  lose("blobs");
+  bucket_.service_time = GetParam();
+  for (Machine* machine : farm_.remaining(Machine::Role::kCoordinator)) restart(*machine);
+  reclaim(4);
+  expect_nothing_lost();
+}
+
+TEST_P(NoticeDuringAnElection, NorDoesAStandbyLetThemGoAsItTakesOver) {
+  lose("blobs");
+  bucket_.service_time = GetParam();
+  farm_.crash(farm_.leader(), Farm::Crash::kKill);
+  reclaim(4);
+  expect_nothing_lost();
+}
+
+INSTANTIATE_TEST_SUITE_P(StoresOfAnySpeed, NoticeDuringAnElection,
+                         testing::Values(0ms, 5ms, 20ms, 50ms));
+
 TEST_F(NoticeWithAStore, LastCopiesAreHandedOverIfTheStoreIsTooSlowToSearch) {
   lose("blobs");
   lose("images");

@@ -159,8 +159,7 @@ bool BlobCopier::relies_on(WorkerNumber worker, const BlobId& id, bool strays_ar
   const StoreCatalog& store = context_.store;
   const Member& leaver = membership_[worker];
   if (store.keeps_safe(id) && !store.is_unseen_since(id, leaver.departure)) return false;
-  if (leaver.is_released)
-    return (store.find(id) || store.arriving.contains(id)) && context_.holds.is_needed(id);
+  if (leaver.is_released) return context_.holds.belongs_in_the_store(id);
   return directory_.count_copies(id) < membership_.copies_to_leave(worker) &&
          (context_.holds.is_needed(id) ||
           (strays_are_needed && context_.holds.is_kept_as_a_stray(id)));

@@ -66,6 +66,7 @@ size_t BlobHolds::Table::apply(Change& change, size_t most) {
     Entry& entry = entries[change.blobs->ids[place]];
     if (change.kind == Kind::kScene) change_claim(entry, change, place);
     if (change.kind == Kind::kReplaceable) entry.replaceable_holds += change.is_hold ? 1 : -1;
+    if (change.kind == Kind::kTransientShot) entry.transient_holds += change.is_hold ? 1 : -1;
     if (change.is_hold) {
       ++entry.holds;
     } else if (--entry.holds == 0) {
@@ -156,11 +157,13 @@ bool BlobHolds::is_held(const BlobId& id) const {
   return entry != table_->entries.end() && entry->second.holds > 0;
 }
 
-bool BlobHolds::is_needed(const BlobId& id) const {
+bool BlobHolds::has_holds_beyond(const BlobId& id, bool ignores_transient) const {
   const auto found = table_->entries.find(id);
   const Entry unknown{};
   const Entry& entry = found == table_->entries.end() ? unknown : found->second;
-  return !table_->changes.empty() || entry.holds > entry.replaceable_holds ||
+  const uint32_t ignored =
+      entry.replaceable_holds + (ignores_transient ? entry.transient_holds : 0);
+  return !table_->changes.empty() || entry.holds > ignored ||
          table_->may_be_of_an_unread_scene(id, entry);
 }
 

@@ -61,7 +61,9 @@ class BlobHolds {
   // Whether any hold names the blob.
   bool is_held(const BlobId& id) const;
   // Whether the blob may be one that must not be lost: any hold counts but `hold_replaceable`.
-  bool is_needed(const BlobId& id) const;
+  bool is_needed(const BlobId& id) const { return has_holds_beyond(id, false); }
+  // Whether the blob is needed for more than transient jobs, so that a farm's store must have it.
+  bool belongs_in_the_store(const BlobId& id) const { return has_holds_beyond(id, true); }
   // Whether this leader has never held the blob, and still keeps it.
   bool is_kept_as_a_stray(const BlobId& id) const;
   // A stray's grace period starts when it is first asked about.
@@ -88,7 +90,8 @@ class BlobHolds {
   };
   struct Entry {
     uint32_t holds = 0;
-    uint32_t replaceable_holds = 0;  // Among `holds`.
+    uint32_t replaceable_holds = 0;  // Among `holds`, as are the next.
+    uint32_t transient_holds = 0;
     bool is_stray = false;
     bool was_offered = false;       // As a new stray.
     Kind last_kind = Kind::kScene;  // Of the hold that was released last.
@@ -124,6 +127,7 @@ class BlobHolds {
   BlobHold hold(std::vector<BlobId> ids, Kind kind);
   BlobHold hold(const std::shared_ptr<const SceneBlobs>& blobs, Kind kind, uint32_t account);
   BlobHold until_released(std::function<void(Table&)> release) const;
+  bool has_holds_beyond(const BlobId& id, bool ignores_transient) const;
   void forget_old_garbage();
 
   const std::shared_ptr<Table> table_;

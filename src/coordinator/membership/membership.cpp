@@ -124,17 +124,19 @@ void Membership::review() {
     review_speeds();
     review_chores();
   }
-  bool has_changed = judge_all() || live_workers_changed_;
-  has_changed |= context_.disks.review_refusals();
-  live_workers_changed_ = false;
-  review_absences();
-  if (has_changed) list_by_standing();
 
+  // This comes first, since a released worker is let go at once unless the store works.
   if (store_is_out_of_reach_ != context_.store.is_out_of_reach) ++copies_revision_;
   store_is_out_of_reach_ = context_.store.is_out_of_reach;
   const Spread of_the_stored = spread_of_the_stored();
   store_works_ = has_a_store() && !store_is_out_of_reach_ && !context_.store.is_failing;
   if (of_the_stored != spread_of_the_stored()) ++copies_revision_;
+
+  bool has_changed = judge_all() || live_workers_changed_;
+  has_changed |= context_.disks.review_refusals();
+  live_workers_changed_ = false;
+  review_absences();
+  if (has_changed) list_by_standing();
 
   // A lone worker may only be the first to come back after a power loss or a partition.
   if (writable_.size() != 1) last_not_alone_ = last_review_;
