@@ -203,6 +203,7 @@ double SourceFiles::glow_at(const fs::path& file, double frame) const try {
 void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings, bool is_draft) const {
   scene.allowed = warnings_.unsupported_counts();
   shots_.at(0).roster.add_to(scene);
+  scene.nests_glass = shots_[0].nests_glass;
   for (size_t i = 0; i < files_.size(); ++i) {
     ImportedShot imported = shots_.at(i);
     // Whether a file gets the default lights must not depend on which of its glows are on just now.
@@ -212,7 +213,8 @@ void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings, bool is
         imported.peak_glow = max(imported.peak_glow, glow_at(files_[i], frame));
     }
     Shot shot = complete_shot(std::move(imported), scene, files_[i].string(), warnings);
-    if (shots_[i].is_animated) shot.source_choices = choices_in(options_);
+    if (shots_[i].is_animated)
+      std::ranges::copy(choices_in(options_), std::back_inserter(shot.source_choices));
     if (shot.only_drifts()) shot.source_choices.emplace_back(kDriftChoice);
     shot.idle_lights = shots_[i].roster.lights_idle_in(shot);
     check_shot(shot, files_[i].string());
