@@ -79,6 +79,7 @@ void ApiHandler::dispatch(const pb::ApiRequest& request, const Reply& reply) {
       return heat_maps_.send(scene_meant(request, request.regions().scene()), reply);
     case pb::ApiRequest::kTidy:
       if (!library_.tidy(request.tidy(), reply)) return;
+      bakes_.forget_the_abandoned();
       break;
     default: break;
   }

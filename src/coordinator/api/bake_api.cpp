@@ -57,13 +57,18 @@ BakeApi::BakeApi(LeaderContext& context, const Membership& membership, BlobDirec
                  SceneLibrary& library)
     : context_(context), membership_(membership), directory_(directory), library_(library) {
   lifetime_.every(context.runtime, 1s, [this] {
-    const Duration kept =
-        std::clamp<Duration>(context_.options.keep_unused, kRoundSilence, kTimeToResume);
-    for (auto next = bakes_.begin(); next != bakes_.end();) {
-      const auto& [number, bake] = *next++;
-      if (context_.runtime.now() - bake.last_heard > kept) forget(number);
-    }
+    forget_those_silent_for(
+        std::clamp<Duration>(context_.options.keep_unused, kRoundSilence, kTimeToResume));
   });
+}
+
+void BakeApi::forget_the_abandoned() { forget_those_silent_for(kRoundSilence); }
+
+void BakeApi::forget_those_silent_for(Duration silence) {
+  for (auto next = bakes_.begin(); next != bakes_.end();) {
+    const auto& [number, bake] = *next++;
+    if (context_.runtime.now() - bake.last_heard > silence) forget(number);
+  }
 }
 
 // Throws as check_capacity does. It can only estimate, since the scene has no regions yet. The bake

@@ -19,6 +19,8 @@ class BakeApi {
   // The blobs of a bake that is not heard of for long are let go.
   void hear_of(uint64_t bake);
   void hold(uint64_t bake, std::vector<BlobId> part);
+  // Lets go at once of the blobs of the bakes that are no longer under way.
+  void forget_the_abandoned();
 
  private:
   struct Search;
@@ -30,6 +32,7 @@ class BakeApi {
 
   void check_room_for(const pb::FindBakedRequest& scene);
   void forget(uint64_t bake);
+  void forget_those_silent_for(Duration silence);
   void release(const std::shared_ptr<Holds>& holds);
   void ask_workers(const pb::FindBakedRequest& request, const Reply& reply);
 
