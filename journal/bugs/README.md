@@ -85,6 +85,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A backup whose pin was lost stayed listed, and the farm deleted its data](lost-pin-lets-a-backup-be-collected.md)
 - [A restored farm that moved left its claim behind](moved-farm-leaves-its-claim.md)
 - [A running farm whose folder was renamed lost pushes, and could not be stopped](moved-farm-loses-pushes.md)
+- [A new leader let the last workers go with what the store had lost](new-leader-lets-the-last-workers-go.md)
 - [Nodes deleted a user's files in `--data-dir`](nodes-delete-a-users-files.md)
 - [Workers with notice handed over 192 images at most](notice-abandons-kept-images.md)
 - [A worker that got SIGTERM while it started handed nothing over](notice-at-start.md)
@@ -127,6 +128,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`--supersede` cancelled the frame of another file of the same name](supersede-cancels-another-source.md)
 - [`--supersede` cancelled the frame of another `--time`](supersede-cancels-another-time.md)
 - [`--supersede` on a still cancelled the last frame of a sequence](supersede-cancels-sequence-frame.md)
+- [`--supersede` cancelled another shot that had come through the same named pipe](supersede-trusts-a-named-pipe.md)
 - [systemd killed a worker 90 s into a longer notice](systemd-cuts-notice-short.md)
 - [With `--copies 3`, jobs and counts were acknowledged on two disks](third-copy-follows-the-acknowledgement.md)
 - [In a handover to a small disk, tiles took the room of regions](tiles-take-the-room-of-regions.md)
@@ -300,6 +302,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry live` gave a deleted light's changes to a new one in its place](live-knows-lights-by-place.md)
 - [`ferry live` lost control of a mesh light whose object was given a group](live-loses-a-regrouped-mesh-light.md)
 - [`ferry live` kept the old picture when a sublayer was saved](live-misses-a-sublayer.md)
+- [`ferry live` kept the old picture when a new file hid one on the search path](live-misses-an-override.md)
 - [A click on a holdout in `ferry live` found "the sky"](live-pick-misses-holdout.md)
 - [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
 - [`ferry live` ignored an edited `shutter` and a saved source](live-reads-its-source-once.md)
@@ -662,6 +665,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [`ferry remove --unused` left the parts of an abandoned bake](abandoned-bake-outlasts-remove-unused.md)
 - [A coordinator that had once had the new location moved the farm back](abandoned-move-lets-a-standby-move-back.md)
 - [A USD material that absorbs could not be named by its path](absorbing-glass-cannot-be-named.md)
 - [Paths with backslashes were called missing](backslashes-are-called-missing.md)
