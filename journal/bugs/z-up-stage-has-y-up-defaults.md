@@ -14,4 +14,4 @@
 
 **Cost.** A Z-up scene gets a new id when it is baked again. The axis of an earlier bake is a guess, which is wrong for some cameras that face along y.
 
-**Attempts to break it.** A tester who had not written the fix compared a stage with its turned twin under 17 shots, with keyed cameras, skies and fog, plan views, doors and profiles. One differed, because [a stage's spot lost its own top](z-up-spot-loses-its-top.md). The tester also had 0.2.0 bake 22 stages with no sky, whose cameras were chosen to be hard to judge. Four Z-up ones were taken for Y-up, and so keep this bug until a shot gives `up_axis`. Two Y-up ones were taken for Z-up, so their fog and new lights change: one camera looked down by 80 degrees toward +z, and the other looked up by 10 degrees and rolled by 5.
+**Attempts to break it.** A tester who had not written the fix compared a stage with its turned twin under 17 shots, with keyed cameras, skies and fog, plan views, doors and profiles. One differed, because [a stage's spot lost its own top](z-up-spot-loses-its-top.md). The tester also had 0.2.0 bake 22 stages with no sky, whose cameras were chosen to be hard to judge. Four Z-up ones were taken for Y-up, and so keep this bug until a shot gives `up_axis`. Two Y-up ones were taken for Z-up: one camera looked down by 80 degrees toward +z, and the other looked up by 10 degrees and rolled by 5. The guess now prefers +y for both, and the unit test has them.

@@ -84,6 +84,9 @@ TEST(ShotText, ASceneThatStatesNoAxisIsJudgedByItsCameraAndItsSky) {
   EXPECT_FALSE(fog_rises_along_z({0, -3, 9}, {0, 1, 0}));
   EXPECT_FALSE(fog_rises_along_z({0, 9, -5}, {0, 1, 0}));
   EXPECT_FALSE(fog_rises_along_z({0, 0, 9}, {0.3, 1, 0}));
+  // These two are also level about z: one looks steeply down, and one is pitched and then rolled.
+  EXPECT_FALSE(fog_rises_along_z({0, 9, -1.5}, {0, 1, 0}));
+  EXPECT_FALSE(fog_rises_along_z({0.14, -1.6, 9}, {0, 0, 1}));
   EXPECT_FALSE(fog_rises_along_z({0, 9, 0}, {0, 0, 1}));
   EXPECT_FALSE(fog_rises_along_z({0, 9, 0}, {0, 0, -1}));
   const EnvironmentLight sky{.image = "blob:" + BlobId::of(bytes_of("sky")).hex(),

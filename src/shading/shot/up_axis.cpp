@@ -39,22 +39,26 @@ bool has_a_facing(const AreaLight& area) {
 
 }  // namespace
 
-// A camera's horizon is square to the axis. One that lies along x is square to both, and the camera
-// is then taken not to look far upward.
+// A camera's horizon is square to the axis. Many cameras suit both axes. One that is ordinary in a
+// Y-up world, being nearly level and not looking steeply upward, keeps the +y that it always had.
 UpAxis guess_up_axis(const Shot& shot) {
-  constexpr double kSineOfMostRise = 0.26;
+  constexpr double kSineOfASlightTilt = 0.26;
   constexpr double kLeastTop = 0.1;
   if (!has_a_view(shot.camera)) return UpAxis::kY;
   const Aim view(shot.camera.look_at - shot.camera.position, shot.camera.up);
-  const bool suits_y = std::abs(view.right.y) < kSineOfALevelRoll && view.up.y > -kSineOfALevelRoll;
-  const bool suits_z = std::abs(view.right.z) < kSineOfALevelRoll && view.up.z > kLeastTop;
-  if (suits_z && !suits_y) return UpAxis::kZ;
-  const bool may_be_z = std::abs(view.right.z) < std::abs(view.right.y) + kSineOfALevelRoll &&
-                        view.up.z > -kSineOfALevelRoll;
-  const bool seems_z = view.up.z > std::abs(view.up.y) && view.forward.z < kSineOfMostRise &&
-                       view.forward.y > -kCosineAtAPole;
-  return may_be_z && (seems_z || std::ranges::any_of(shot.lights, is_a_sky_about_z)) ? UpAxis::kZ
-                                                                                     : UpAxis::kY;
+  const double roll_about_y = std::abs(view.right.y);
+  const double roll_about_z = std::abs(view.right.z);
+  const bool may_be_z =
+      roll_about_z < roll_about_y + kSineOfALevelRoll && view.up.z > -kSineOfALevelRoll;
+  if (!may_be_z) return UpAxis::kY;
+  if (std::ranges::any_of(shot.lights, is_a_sky_about_z)) return UpAxis::kZ;
+
+  const bool suits_y = (roll_about_y < kSineOfALevelRoll && view.up.y > -kSineOfALevelRoll) ||
+                       (roll_about_y < kSineOfASlightTilt && view.up.y > view.up.z);
+  if (suits_y && view.forward.y < kCosineOf45Degrees) return UpAxis::kY;
+  const bool is_level_about_z = roll_about_z < kSineOfALevelRoll && view.up.z > kLeastTop;
+  const bool seems_z = view.up.z > std::abs(view.up.y) && view.forward.z < kSineOfASlightTilt;
+  return (is_level_about_z && !suits_y) || seems_z ? UpAxis::kZ : UpAxis::kY;
 }
 
 void set_up_axis(Shot& shot, UpAxis axis) {
