@@ -262,7 +262,7 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
     scene.set_traced(first_places.contains(id));
   }
   // A pilot is a small part of its job's work, and its frame waits for it.
-  std::ranges::stable_partition(lineup, is_a_pilot);
+  std::stable_partition(lineup.begin(), lineup.end(), is_a_pilot);
   if (lineup == lineup_ && brief == brief_) return;
   lineup_ = std::move(lineup);
   brief_ = std::move(brief);
