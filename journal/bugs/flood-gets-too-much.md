@@ -26,3 +26,7 @@ few to show much, and in 150 others the flood still got up to 20 s ahead, where 
 
 **Attempts to break it.** An independent review read the change for a later job that could be left no room at all. A keeper with no
 open unit always has room. 100 new seeds of `--flood` passed.
+
+**A second cause.** The fix guarded only the first job in line. Once the simulator's timing had changed, seed 91500030 failed again: the first job was in its tail and could not fill the farm, and the second had no unit
+at any keeper for 22 s, because the flood's jobs took each unit's room as it came free. The first guess was that the flood's first passes were overtaking it, but a log of each keeper's open units showed that it had no work to be overtaken.
+A keeper now leaves room for any job that is ahead of the one that asks. `worker.TileSchedulerTest.LaterJobsCannotTakeAllTheRoomForUnitsFromTheSecond` was seen to fail without that.

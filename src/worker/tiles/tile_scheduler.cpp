@@ -285,7 +285,7 @@ bool TileScheduler::has_room_for(JobId job) const {
   }
   const bool is_half_full = 2 * count.all >= kUnitsPerThread * context_.options.threads ||
                             2 * bytes.all >= context_.budget.units / 4;
-  if (is_half_full && must_leave_room_for_the_first(job)) return false;
+  if (is_half_full && must_leave_room_for_one_ahead_of(job)) return false;
   const size_t jobs = context_.cluster.lineup.size();
   // Other jobs may have filled the room before this one came first, and their units now end slowly.
   const bool is_first = jobs > 0 && context_.cluster.lineup.front() == job_number(job);
@@ -301,15 +301,18 @@ bool TileScheduler::has_room_for(JobId job) const {
 }
 
 // A small keeper has room for only a few units. Thieves ask for later jobs as soon as one is free,
-// and could keep the first job in line from ever having one.
-bool TileScheduler::must_leave_room_for_the_first(JobId job) const {
+// and could keep a job that is ahead of those in line from ever having one.
+bool TileScheduler::must_leave_room_for_one_ahead_of(JobId job) const {
+  const auto waits_for_a_unit = [&](uint32_t number) {
+    const LoadedJob* ahead = loader_.ready(number);
+    if (ahead == nullptr) return false;
+    const auto open = units_.lower_bound({ahead->id});
+    const auto next = next_units_.lower_bound({{ahead->id, 0}});
+    return (open == units_.end() || open->first.job != ahead->id) && next != next_units_.end() &&
+           next->rank.job == ahead->id;
+  };
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
-  const LoadedJob* first = lineup.empty() ? nullptr : loader_.ready(lineup.front());
-  if (first == nullptr || first->id == job) return false;
-  const auto open = units_.lower_bound({first->id});
-  const auto next = next_units_.lower_bound({{first->id, 0}});
-  return (open == units_.end() || open->first.job != first->id) && next != next_units_.end() &&
-         next->rank.job == first->id;
+  return std::any_of(lineup.begin(), std::ranges::find(lineup, job_number(job)), waits_for_a_unit);
 }
 
 std::optional<Piece> TileScheduler::give(Taker taker, WorkRank bound) {

@@ -108,6 +108,18 @@ TEST_F(TileSchedulerTest, LaterJobsCannotTakeAllTheRoomForUnitsFromTheFirst) {
   EXPECT_TRUE(small.scheduler.take(kScheduledJob));
 }
 
+TEST_F(TileSchedulerTest, LaterJobsCannotTakeAllTheRoomForUnitsFromTheSecond) {
+  constexpr JobId kSecond = 2 * kScheduledJob;
+  constexpr JobId kThird = 3 * kScheduledJob;
+  WorkerParts small(world_, 1, 8 * kMegabyte);
+  small.trace(row_of_tiles(4, 1), {});  // The first job has nothing left at this keeper.
+  small.trace(row_of_tiles(4, 1), {0, 1, 2, 3}, {}, kSecond);
+  small.trace(row_of_tiles(4, 1), {0, 1, 2, 3}, {}, kThird);
+  EXPECT_TRUE(small.scheduler.take(kThird)) << "the second job must not block the others";
+  while (small.scheduler.take(kThird)) continue;
+  EXPECT_TRUE(small.scheduler.take(kSecond));
+}
+
 TEST_F(TileSchedulerTest, AJobThatComesFirstHasRoomForAUnitAtOnce) {
   constexpr JobId kNext = 2 * kScheduledJob;
   WorkerParts small(world_, 1, 8 * kMegabyte);
