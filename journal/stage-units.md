@@ -115,6 +115,11 @@ These are one run each, and the seconds include starting the translator.
 
 A key exports the layers' opinions as text, which is exact for every type of value, and slow for large arrays. A cache should keep the digests under each layer's stamp, and hash arrays as bytes.
 
+### Unloading idle payloads
+
+USD takes longer to load a payload, the more are loaded, so loading all of a stage's payloads was quadratic. `Stage.finish` now unloads the payloads that have been read whenever 256 have gathered,
+but for instances and those that another prim needs. With 4,000 tiny payloads, one process composed for 27.0, 29.6 and 30.4 CPU s before, and 6.4, 6.1 and 6.3 after. The rest of the walk took 41 to 44 s either way.
+
 ## The options that lost
 
 | Option | Why it lost |

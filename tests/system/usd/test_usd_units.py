@@ -2,6 +2,7 @@
 
 import hashlib
 import json
+import os
 import random
 import re
 import struct
@@ -93,6 +94,41 @@ class Division(UnitTest):
         units = self.read().units
         self.assertCountEqual([stop for unit in units.values() for stop in unit["stops"]], ["/camera", "/first", "/house", "/house/wall", "/last"])
         self.assertEqual(list(units["/house"]["stops"]), ["/house"])
+
+
+class ManyPayloads(UnitTest):
+    COUNT = 600  # More than twice as many as may stay loaded.
+    LOADER = """
+import sys
+sys.path.insert(0, sys.argv[1])
+from request import Request
+from stream import Stream
+from composition.stage import Stage
+stage, most = Stage(Request(sys.argv[2], memory=1 << 40), Stream(open("/dev/null", "wb"))), 0
+for path in [prim.GetPath() for prim in stage.usd.GetPseudoRoot().GetAllChildren()]:
+    stage.load(stage.usd.GetPrimAtPath(path))
+    most = max(most, len(stage.usd.GetLoadSet()))
+    stage.finish(path)
+print(most)
+"""
+
+    def street(self, arc):
+        """Its last prims use a material of the first house, and light a wall of the second."""
+        self.layer("house.usda", prim("Xform", "house", glowing("paint", (1, 0, 0)), square("wall", 0, 0, bound("../paint"))))
+        houses = [prim("Xform", f"house{n}", at(2 * n, 0), metadata=f"{arc} = @./house.usda@</house>") for n in range(self.COUNT)]
+        link = "uniform bool collection:lightLink:includeRoot = 0\nrel collection:lightLink:includes = </house1/wall>"
+        return self.stage(*houses, square("sign", 0, 2, bound("/house0/paint")), prim("SphereLight", "lamp", link))
+
+    def test_few_stay_loaded_however_much_memory_there_is(self):
+        self.street("payload")
+        time.sleep(0.05)
+        most = subprocess.check_output([self.python, "-B", "-c", self.LOADER, TRANSLATOR, self.folder / "stage.usda"], text=True)
+        self.assertIn(int(most), range(1, self.COUNT // 2))
+
+    def test_the_scene_is_that_of_references(self):
+        referred = self.info(self.street("references"))["id"]
+        alone = self.ferry("info", self.street("payload"), "--json", preexec_fn=lambda: os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]))
+        self.assertEqual(json.loads(alone.stdout)["id"], referred)
 
 
 class Studio(UnitTest):

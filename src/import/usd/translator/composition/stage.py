@@ -41,6 +41,7 @@ FATAL_ERRORS = {
 LOST_CLIP = re.compile("Unable to open clip layer")
 FAULT_OF_CLIPS = re.compile("clip layer|clip manifest|Invalid clips")
 SMALLEST_BATCH, LARGEST_BATCH = 16, 1024
+MOST_IDLE_PAYLOADS = 256  # USD takes longer to load a payload, the more are loaded.
 IS_ANIMATED = operator.attrgetter("is_animated")
 is_used_whole = TypeTest(UsdShade.Material, UsdSkel.Root)
 
@@ -69,7 +70,7 @@ class UnreadablePayload(StageError):
 
 class Stage:
     """Payloads are loaded as they are needed, and those that have been read are unloaded when memory runs
-    short. Nothing that the translator writes may depend on which are loaded.
+    short or many have gathered. Nothing that the translator writes may depend on which are loaded.
 
     Whatever is loaded has its variants chosen and its MaterialX files composed, and what layers it lacks are
     in `lost_layers`.
@@ -81,7 +82,8 @@ class Stage:
         self._diagnostics = UsdUtils.CoalescingDiagnosticDelegate()
         self._materialx = MaterialXLayers()
         self._arcs = ArcMender(self._materialx)
-        self._finished = []  # The payloads that may be unloaded.
+        self._finished = []  # The payloads that may be unloaded when memory runs short.
+        self._idle = []  # Those that are also unloaded when there are many of them.
         self._needed = set()  # Paths that are referred to from elsewhere, and their ancestors.
         self._complete_prototypes = {}  # Each has the findings of all that is in it.
         self._found = {}  # What `find` has loaded and searched for since anything was last unloaded, with the findings.
@@ -207,18 +209,19 @@ class Stage:
 
     def finish(self, path):
         """Says that no prim at or under a path is in use any more."""
-        self._finished.append(path)
+        prim = self.usd.GetPrimAtPath(path)
+        # Instances stay until memory runs short, since later ones share what they have loaded.
+        is_idle = prim and prim.HasPayload() and prim.IsLoaded() and not prim.IsInstanceable()
+        (self._idle if is_idle else self._finished).append(path)
+        if len(self._idle) >= MOST_IDLE_PAYLOADS:
+            self._unload_unneeded(self._idle, path)
         self.unload_if_short_of_memory(path)
 
     def unload_if_short_of_memory(self, in_use):
         """The payloads above the path `in_use` stay."""
         if not self.memory.is_exceeded():
             return
-        above = set(in_use.GetParentPath().GetPrefixes())
-        paths = [path for path in self._finished if path not in self._needed and path not in above]
-        self.report_complaints(in_use)
-        self.check_files()
-        self._unload(paths)
+        self._unload_unneeded(self._finished + self._idle, in_use)
         self._finished.clear()
         self._batch_size = max(self._batch_size // 4, SMALLEST_BATCH)
         self.memory.give_back_what_is_free()
@@ -309,6 +312,14 @@ class Stage:
             self._unload(paths)
             raise UnreadablePayload(error) from error
         return self.usd.GetPrimAtPath(paths[0])
+
+    def _unload_unneeded(self, paths: list[Sdf.Path], in_use: Sdf.Path) -> None:
+        """`paths` must include the idle payloads."""
+        above = set(in_use.GetParentPath().GetPrefixes())
+        self.report_complaints(in_use)
+        self.check_files()
+        self._unload([path for path in paths if path not in self._needed and path not in above])
+        self._idle.clear()
 
     def _unload(self, paths):
         self.usd.LoadAndUnload([], Sdf.Path.RemoveDescendentPaths(paths))
