@@ -1,7 +1,5 @@
 #include "bake/plan/bake_plan.h"
 
-#include <algorithm>
-
 #include "bake/emitters.h"
 #include "bake/mesh_files.h"
 #include "bake/partition.h"
@@ -40,12 +38,13 @@ class Sums {
  public:
   Sums(size_t tasks, const Survey& survey) : survey_(survey), sums_(tasks) {}
 
-  // Adds a batch of items. They are hashed outside the lock, since many threads may share a task.
-  void add(size_t task, const auto& items) {
-    ItemDigest digest;
-    for (const auto& item : items) add_to(digest, item);
+  void add(size_t task, const LoosePrimitive auto& primitive) {
     const std::lock_guard lock(sums_[task].mutex);
-    sums_[task].digest.add(digest);
+    sums_[task].digest.add(primitive, survey_.materials[primitive.material]);
+  }
+  void add(size_t task, const std::derived_from<Instance> auto& instance) {
+    const std::lock_guard lock(sums_[task].mutex);
+    sums_[task].digest.add(instance, survey_.find(instance.prototype)->baked);
   }
   // It leaves out the tasks that have nothing.
   std::vector<PartialSum> all() const {
@@ -61,13 +60,6 @@ class Sums {
     tbb::mutex mutex;
     ItemDigest digest;
   };
-
-  void add_to(ItemDigest& digest, const LoosePrimitive auto& primitive) const {
-    digest.add(primitive, survey_.materials[primitive.material]);
-  }
-  void add_to(ItemDigest& digest, const std::derived_from<Instance> auto& instance) const {
-    digest.add(instance, survey_.find(instance.prototype)->baked);
-  }
 
   const Survey& survey_;
   std::vector<Sum> sums_;
@@ -199,19 +191,14 @@ void BakePlan::read_root(const SourceGeometry::Visitor& visitor) {
 }
 
 auto BakePlan::dealing(auto deal) const {
-  return [this, deal]<typename T>(AssetKey key, std::span<const T> items) {
+  return [this, deal](AssetKey key, auto items) {
     const Space& space = spaces_.at(key);
-    if (!space.tree) return deal(space.first_task, items);
-    std::vector<std::pair<size_t, const T*>> routes;  // A leaf, and an item that reaches it.
-    for (const T& item : items)
-      space.tree->route(item, [&](size_t leaf) { routes.emplace_back(leaf, &item); });
-    std::ranges::sort(routes);
-    std::vector<T> batch;
-    for (auto route = routes.begin(); route != routes.end(); batch.clear()) {
-      const size_t leaf = route->first;
-      for (; route != routes.end() && route->first == leaf; ++route)
-        batch.push_back(*route->second);
-      deal(space.first_task + leaf, std::span<const T>(batch));
+    for (const auto& item : items) {
+      if (space.tree) {
+        space.tree->route(item, [&](size_t leaf) { deal(space.first_task + leaf, item); });
+      } else {
+        deal(space.first_task, item);
+      }
     }
   };
 }
@@ -398,7 +385,7 @@ void BakePlan::add_space(AssetKey key, std::optional<CellTree> tree) {
 void BakePlan::sum_up(Inventory& inventory) {
   std::vector<ItemDigest> digests(tasks_.size());
   Sums of_root(tasks_.size(), survey_);
-  const auto add = [&](size_t task, const auto& items) { of_root.add(task, items); };
+  const auto add = [&](size_t task, const auto& item) { of_root.add(task, item); };
   read_root(settling(Step::kSumming, dealing(add), &inventory));
   for (const auto& [task, digest] : of_root.all()) {
     digests[task] = digest;
@@ -433,10 +420,10 @@ void BakePlan::sum_up_files(std::vector<ItemDigest>& digests) {
   const auto sum_alone = [&](size_t file, const SourceGeometry::Read& read) {
     const std::vector<size_t>& reached = branches.at(file).leaves;
     Sums sums(reached.size(), survey_);
-    read(settling(Step::kSumming, dealing([&](size_t task, const auto& items) {
+    read(settling(Step::kSumming, dealing([&](size_t task, const auto& item) {
                     const auto place = std::ranges::lower_bound(reached, task);
                     require_unchanged(place != reached.end() && *place == task);
-                    sums.add(place - reached.begin(), items);
+                    sums.add(place - reached.begin(), item);
                   })));
     SectionWriter writer(kSumsTag);
     writer.add(sums.all());
@@ -501,7 +488,7 @@ void BakePlan::send_geometry(uint32_t share, std::span<const size_t> wanted,
   seen_ = 0;
   source_.on_progress(Step::kSending, 0);
   Outboxes outboxes(expected, min(options_.working_memory() / 4, kMostWaitingBytes), survey_, take);
-  const auto add = [&](size_t task, const auto& items) { outboxes.add(task, items); };
+  const auto add = [&](size_t task, const auto& item) { outboxes.add(task, item); };
   geometry_.for_each(files, [&](size_t, const SourceGeometry::Read& read) {
     read(settling(Step::kSending, dealing(add)));
   });

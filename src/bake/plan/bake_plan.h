@@ -79,7 +79,7 @@ class BakePlan final : public TaskPlan {
   // It shows the inventory, if there is one, all that is in the world.
   SourceGeometry::Visitor settling(Step step, auto take, Inventory* inventory = nullptr);
   void read_root(const SourceGeometry::Visitor& visitor);
-  // Gives such a `take`, which calls `deal(task, items)` for each task that gets any items.
+  // Gives such a `take`, which calls `deal(task, item)` for each task that gets an item.
   auto dealing(auto deal) const;
   MeshSpace mesh_space_of(size_t file) const;
   AssetKey space_of(size_t file) const { return mesh_space_of(file).key; }

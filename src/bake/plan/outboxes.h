@@ -17,19 +17,16 @@ class Outboxes {
 
   // Safe from many threads.
   template <typename T>
-  void add(size_t task, std::span<const T> items) {
+  void add(size_t task, const T& item) {
     Outbox& outbox = outboxes_[task];
     if (outbox.full == 0) return;
     std::unique_lock lock(outbox.mutex);
-    for (const T& item : items) {
-      if (--outbox.unseen < 0) return;
-      outbox.waiting.of<T>().push_back(item);
-      if (outbox.unseen > 0 && outbox.waiting.size() * kHeft<T> < outbox.full) continue;
-      Items chunk = std::exchange(outbox.waiting, {});
-      lock.unlock();
-      hand_over(task, std::move(chunk));
-      lock.lock();
-    }
+    if (--outbox.unseen < 0) return;
+    outbox.waiting.of<T>().push_back(item);
+    if (outbox.unseen > 0 && outbox.waiting.size() * kHeft<T> < outbox.full) return;
+    Items items = std::exchange(outbox.waiting, {});
+    lock.unlock();
+    hand_over(task, std::move(items));
   }
   // Whether exactly the expected number has come for every task. All have then been handed over.
   bool are_complete() const;
