@@ -120,6 +120,16 @@ A key exports the layers' opinions as text, which is exact for every type of val
 USD takes longer to load a payload, the more are loaded, so loading all of a stage's payloads was quadratic. `Stage.finish` now unloads the payloads that have been read whenever 256 have gathered,
 but for instances and those that another prim needs. With 4,000 tiny payloads, one process composed for 27.0, 29.6 and 30.4 CPU s before, and 6.4, 6.1 and 6.3 after. The rest of the walk took 41 to 44 s either way.
 
+### A lock for each batch, which did not pay here
+
+A push's plan takes a task's lock for every triangle. Commit a23bb0d9 takes it once for each batch, and was reverted. An earlier trial on five cores had cut the client's CPU time for 22 M triangles from 61 and 68 s to 38 and 32.
+That gain did not appear in these first pushes, by turns, on a machine whose load was about twice its cores or more. Threads that seldom run together seldom contend for a lock, so measure it again on an idle machine.
+
+| `city` | The client's own CPU s, as it is | With the change |
+|---|---|---|
+| 5.5 M triangles, on 8 cores (a first version, which did not copy the items) | 9.1, 8.5, 9.2 | 9.6, 9.8, 8.9 |
+| 13 M triangles, on all cores | 21.8, 23.3 | 22.8, 23.6 |
+
 ## The options that lost
 
 | Option | Why it lost |
