@@ -17,3 +17,5 @@ A folder that exists as it is written used to keep its name always. A script tha
 **Test.** `tests/system/pictures/test_frame_patterns.py`, whose tests of patterns were seen to fail without the fix, and `tests/base/frame_pattern_test.cpp`.
 
 **Cost.** A name such as `a%d.exr` can no longer be written as it stands. Common names with these marks, such as `take#2`, `icon@2x` and `my%20dog`, are still text.
+
+**Attempts to break it.** An independent tester gave 37 names to `render` with whole, negative and fractional frames, and patterns to `submit`, `--stats`, `bake`, `wait`, `preview` and `refine`. Every listed form gave each frame its own file, or exited 2 for want of a frame. Names that are taken for text still give separate tasks one file, as any plain name does: `f_%dbeauty.exr`, `f@.exr`, `f$Fa.exr`, `$N`, `${FRAME}`, `{frame}`, and a folder named `#` that exists.

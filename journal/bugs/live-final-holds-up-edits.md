@@ -15,3 +15,5 @@ Two smaller faults of finals were mended with it. The link to the job now follow
 **Test.** `Finals` in `tests/system/clients/test_live_rescue.py`. Each of its tests was seen to fail without the fix.
 
 **Cost.** Going back to a snapshot whose shutter needs a new reading of the source is refused until that reading is done.
+
+**Attempts to break it.** An independent tester sent a final to frozen coordinators, and then saved the source, changed a value and saved the shot. The edits took 0.02 s, the final was accepted once the farm woke, and the picture followed the source. So it did for a source that was saved while the farm was down.

@@ -14,3 +14,5 @@
 **Test.** `Deaths` in `tests/system/clients/test_live_rescue.py`. Each of its tests was seen to fail without the fix.
 
 **Cost.** Each change writes one small file, without waiting for the disk. A loss of power may therefore still take the last changes.
+
+**Attempts to break it.** An independent tester killed two sessions on one shot together, and another whose change had been overruled by a second session's Save and brought back by Undo. The next session had each one's changes in a file of its own.

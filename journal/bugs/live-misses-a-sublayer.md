@@ -14,3 +14,5 @@
 **Test.** `tests/system/clients/test_live_sources.py` saves each kind of file, and compares the picture's bits with those of `ferry render`. Each of its tests was seen to fail without the fix.
 
 **Cost.** Looking at the files takes up to about a twentieth of one core.
+
+**Attempts to break it.** An independent tester saved a .usdz, a MaterialX include, template clips, nested pbrt includes and imports, a compressed mesh, a spectrum and a glTF buffer with an escaped name, by rename and in bursts, and swapped a folder. The picture came to have the bits of `ferry render` each time. [A file that hid another on the search path, and a path with an unusual space](live-misses-an-override.md), were missed, and are now followed.

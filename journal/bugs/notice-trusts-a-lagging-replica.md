@@ -28,4 +28,4 @@ A store that loses an object after the search has found it is not noticed until 
 
 **Cost.** A worker that has last copies, or tiles of an open job, waits for a few listings. With a folder store and a scene of 10 MB, three of four workers took 0.67 to 0.69 s to stop, against 0.25 to 0.27 s, and all four took 0.74 to 0.76 s, against 0.05 s (three runs each).
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester deleted half or all of a folder store's objects, and then stopped four workers and emptied their disks: together, 0.4 s apart, one after another, after two drains, and with 150 finished jobs. Every image and the scene were whole afterwards. Stopping all four just as the leader was killed [lost the scene](new-leader-lets-the-last-workers-go.md), which is now fixed. Workers that were stopped together took 0.6 to 1.5 s, and those that followed another took about 10 s, since they wait for its return.

@@ -17,4 +17,4 @@ The store's own folder is closed only if `farm up` makes it. To close one that e
 
 **Cost.** All the nodes of a farm with secrets and a folder store must run as one user, as they do under the systemd units.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester upgraded a secure farm and its store from the real 0.2.0, which had left 274 files open, used it, started the old program by mistake, and upgraded again. Other users could then read only `.ferry-identity` and `.ferry-copies`, which are not secrets.

@@ -17,3 +17,5 @@ Putting the whole path in `shot_name` would have needed no new field. But every 
 **Test.** In `tests/system/jobs/test_scene_names.py`: `test_a_shot_file_goes_by_its_real_path`, `test_a_try_says_what_it_has_cancelled` and `test_a_shot_with_no_path_is_nobodys_previous_try`. Each was seen to fail without the fix.
 
 **Cost.** Ten bytes in a job's record. A job that an earlier version submitted from a file has no `shot_source`, so no later submit takes it for a previous try.
+
+**Attempts to break it.** An independent tester named one file by relative and absolute paths, doubled slashes, `..`, links to the file and to its folder, and a redirected standard input. Each cancelled the previous try, and another folder, time or artist cancelled nothing. [A named pipe](supersede-trusts-a-named-pipe.md) did cancel another shot, which is now fixed. In a run under faults, each job that a submit said it had cancelled was cancelled by that submit.
