@@ -85,6 +85,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A backup whose pin was lost stayed listed, and the farm deleted its data](lost-pin-lets-a-backup-be-collected.md)
 - [A restored farm that moved left its claim behind](moved-farm-leaves-its-claim.md)
 - [A running farm whose folder was renamed lost pushes, and could not be stopped](moved-farm-loses-pushes.md)
+- [A new leader let the last workers go with what the store had lost](new-leader-lets-the-last-workers-go.md)
 - [Nodes deleted a user's files in `--data-dir`](nodes-delete-a-users-files.md)
 - [Workers with notice handed over 192 images at most](notice-abandons-kept-images.md)
 - [A worker that got SIGTERM while it started handed nothing over](notice-at-start.md)
@@ -127,6 +128,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`--supersede` cancelled the frame of another file of the same name](supersede-cancels-another-source.md)
 - [`--supersede` cancelled the frame of another `--time`](supersede-cancels-another-time.md)
 - [`--supersede` on a still cancelled the last frame of a sequence](supersede-cancels-sequence-frame.md)
+- [`--supersede` cancelled another shot that had come through the same named pipe](supersede-trusts-a-named-pipe.md)
 - [systemd killed a worker 90 s into a longer notice](systemd-cuts-notice-short.md)
 - [With `--copies 3`, jobs and counts were acknowledged on two disks](third-copy-follows-the-acknowledgement.md)
 - [In a handover to a small disk, tiles took the room of regions](tiles-take-the-room-of-regions.md)
@@ -179,6 +181,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An instancer's copies of a volume count once if they lie in exactly one place](coincident-smoke-counts-once.md)
 - [Colour spaces were ignored on primvars and lights](colour-space-ignored.md)
 - [Some concave polygons were filled in](concave-polygons-filled.md)
+- [Three controls are judged by only a part of the stage](controls-judged-by-part-of-the-stage.md)
 - [With `--copies`, a replaced file was missed](copies-misses-edit.md)
 - [A cropped EXR was stretched over all of uv](cropped-exr-stretched.md)
 - [A cube map was taken for a latitude-longitude map](cube-map-taken-for-latlong.md)
@@ -299,6 +302,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry live` gave a deleted light's changes to a new one in its place](live-knows-lights-by-place.md)
 - [`ferry live` lost control of a mesh light whose object was given a group](live-loses-a-regrouped-mesh-light.md)
 - [`ferry live` kept the old picture when a sublayer was saved](live-misses-a-sublayer.md)
+- [`ferry live` kept the old picture when a new file hid one on the search path](live-misses-an-override.md)
 - [A click on a holdout in `ferry live` found "the sky"](live-pick-misses-holdout.md)
 - [A click in `ferry live` missed the surface if the camera moved](live-pick-off-surface.md)
 - [`ferry live` ignored an edited `shutter` and a saved source](live-reads-its-source-once.md)
@@ -393,6 +397,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A shader's inputs in a USD layer are not checked](shader-inputs-pass-unread.md)
 - [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md)
 - [`--threads` decided whether an instancer was seen](shared-prototype-takes-first-visibility.md)
+- [A sharp bake gave a layer of zero vectors](sharp-bake-gives-no-vectors.md)
 - [A sharp frame of a stage with no shutter has no motion vectors](sharp-frame-has-no-vectors.md)
 - [A sharp frame's motion vectors leave out a keyed camera](sharp-frame-lacks-camera-vectors.md)
 - [`"shutter": 0` misses the frame's time if the camera's shutter leaves that out](sharp-frame-misses-its-time.md)
@@ -404,7 +409,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
 - [One artist's `shutter` changed what a pushed name meant](shutter-moves-name.md)
 - [A lamp shone through a near shade, and very bright light was cut](silent-limits.md)
-- [Three more values are dropped with exit 0](small-controls-still-dropped.md)
+- [Four more values are dropped with exit 0](small-controls-still-dropped.md)
 - [Small parts of a large subdivision mesh were not round](small-parts-not-round.md)
 - [Plain smoke ignored `displayOpacity`, and a field named `displayColor`](smoke-ignores-display-opacity.md)
 - [A window with a roughness map let in up to twice the light](smudged-window-doubles-light.md)
@@ -487,6 +492,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A nest that was both wide and large was misplaced](wide-nest-is-misplaced.md)
 - [A rectangle that widens within the shutter also widens its cone](widening-light-widens-its-cone.md)
 - [What an importer could not render ended in exit 0](wrong-pictures-exit-0.md)
+- [A Z-up stage's spot lost its own top](z-up-spot-loses-its-top.md)
 - [A Z-up stage has the defaults of a Y-up one](z-up-stage-has-y-up-defaults.md)
 
 ## Fixed: security
@@ -659,6 +665,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: other broken promises
 
+- [`ferry remove --unused` left the parts of an abandoned bake](abandoned-bake-outlasts-remove-unused.md)
 - [A coordinator that had once had the new location moved the farm back](abandoned-move-lets-a-standby-move-back.md)
 - [A USD material that absorbs could not be named by its path](absorbing-glass-cannot-be-named.md)
 - [Paths with backslashes were called missing](backslashes-are-called-missing.md)

@@ -39,22 +39,26 @@ bool has_a_facing(const AreaLight& area) {
 
 }  // namespace
 
-// A camera's horizon is square to the axis. One that lies along x is square to both, and the camera
-// is then taken not to look far upward.
+// A camera's horizon is square to the axis. Many cameras suit both axes. One that is ordinary in a
+// Y-up world, being nearly level and not looking steeply upward, keeps the +y that it always had.
 UpAxis guess_up_axis(const Shot& shot) {
-  constexpr double kSineOfMostRise = 0.26;
+  constexpr double kSineOfASlightTilt = 0.26;
   constexpr double kLeastTop = 0.1;
   if (!has_a_view(shot.camera)) return UpAxis::kY;
   const Aim view(shot.camera.look_at - shot.camera.position, shot.camera.up);
-  const bool suits_y = std::abs(view.right.y) < kSineOfALevelRoll && view.up.y > -kSineOfALevelRoll;
-  const bool suits_z = std::abs(view.right.z) < kSineOfALevelRoll && view.up.z > kLeastTop;
-  if (suits_z && !suits_y) return UpAxis::kZ;
-  const bool may_be_z = std::abs(view.right.z) < std::abs(view.right.y) + kSineOfALevelRoll &&
-                        view.up.z > -kSineOfALevelRoll;
-  const bool seems_z = view.up.z > std::abs(view.up.y) && view.forward.z < kSineOfMostRise &&
-                       view.forward.y > -kCosineAtAPole;
-  return may_be_z && (seems_z || std::ranges::any_of(shot.lights, is_a_sky_about_z)) ? UpAxis::kZ
-                                                                                     : UpAxis::kY;
+  const double roll_about_y = std::abs(view.right.y);
+  const double roll_about_z = std::abs(view.right.z);
+  const bool may_be_z =
+      roll_about_z < roll_about_y + kSineOfALevelRoll && view.up.z > -kSineOfALevelRoll;
+  if (!may_be_z) return UpAxis::kY;
+  if (std::ranges::any_of(shot.lights, is_a_sky_about_z)) return UpAxis::kZ;
+
+  const bool suits_y = (roll_about_y < kSineOfALevelRoll && view.up.y > -kSineOfALevelRoll) ||
+                       (roll_about_y < kSineOfASlightTilt && view.up.y > view.up.z);
+  if (suits_y && view.forward.y < kCosineOf45Degrees) return UpAxis::kY;
+  const bool is_level_about_z = roll_about_z < kSineOfALevelRoll && view.up.z > kLeastTop;
+  const bool seems_z = view.up.z > std::abs(view.up.y) && view.forward.z < kSineOfASlightTilt;
+  return (is_level_about_z && !suits_y) || seems_z ? UpAxis::kZ : UpAxis::kY;
 }
 
 void set_up_axis(Shot& shot, UpAxis axis) {
@@ -70,7 +74,10 @@ void set_up_axis(Shot& shot, UpAxis axis) {
 void turn_defaults(UpAxis axis, Light& light) {
   if (axis == UpAxis::kY) return;
   const Vec3d down{0, 0, -1};
-  if (auto* spot = std::get_if<SpotLight>(&light.source)) spot->direction = down;
+  if (auto* spot = std::get_if<SpotLight>(&light.source)) {
+    spot->direction = down;
+    spot->up = zenith_of(axis);
+  }
   if (auto* sun = std::get_if<DistantLight>(&light.source)) sun->direction = down;
   auto* area = std::get_if<AreaLight>(&light.source);
   if (area == nullptr) return;
@@ -79,10 +86,10 @@ void turn_defaults(UpAxis axis, Light& light) {
 }
 
 IdleBearings::IdleBearings(const Light& light) {
-  if (const auto* spot = std::get_if<SpotLight>(&light.source)) {
-    top = !spot->has_a_top() && spot->up == SpotLight{}.up;
-  } else if (const auto* area = std::get_if<AreaLight>(&light.source)) {
-    top = !area->beam.has_a_top() && area->beam.ies_up == AreaBeam{}.ies_up;
+  if (const auto* area = std::get_if<AreaLight>(&light.source)) {
+    // A spot always has a top of its own, even where it is stretched into a mesh.
+    const bool is_a_spot = mesh_of(light) != nullptr && mesh_of(light)->keeps_intensity;
+    top = !is_a_spot && !area->beam.has_a_top() && area->beam.ies_up == AreaBeam{}.ies_up;
     beam_axis = area->beam.is_even() && !has_a_facing(*area);
   } else if (const auto* sky = std::get_if<EnvironmentLight>(&light.source)) {
     sky_matrix = sky->image.empty();
@@ -91,9 +98,7 @@ IdleBearings::IdleBearings(const Light& light) {
 
 void IdleBearings::settle(UpAxis axis, const nlohmann::json& stated, Light& light) const {
   if (axis == UpAxis::kY) return;
-  if (auto* spot = std::get_if<SpotLight>(&light.source)) {
-    if (top && spot->has_a_top() && !stated.contains("up")) spot->up = zenith_of(axis);
-  } else if (auto* area = std::get_if<AreaLight>(&light.source)) {
+  if (auto* area = std::get_if<AreaLight>(&light.source)) {
     AreaBeam& beam = area->beam;
     const bool states_top =
         stated.contains("ies_up") || (mesh_of(light) != nullptr && stated.contains("up"));
