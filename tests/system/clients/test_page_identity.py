@@ -1,6 +1,7 @@
 """The pages know a light or a job by what it is, and not by where it stands in a list."""
 
 import json
+import shutil
 import signal
 
 from selenium.webdriver import ActionChains, Keys
@@ -82,8 +83,7 @@ class Live(LiveTest):
         self.set_up()
         self.assert_fails(("live", "baked", "--shot", "nowhere/new.json"), "there is no folder", "nowhere")
         self.live.change(camera={"fov": 30})
-        self.file.unlink()
-        self.file.parent.rmdir()
+        shutil.rmtree(self.file.parent)  # The hidden file of unsaved changes goes with it.
         self.live.process.send_signal(signal.SIGINT)
         self.live.process.wait()
         self.assertIn('"fov": 30', self.file.with_name("shot.unsaved.json").read_text())
