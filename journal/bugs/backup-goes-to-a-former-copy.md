@@ -21,7 +21,7 @@ A farm may be scaled to zero, and there were three choices for a backup with no 
 | Refuse | It is simple | A farm that scales to zero has no nightly backup |
 | **Have the standby coordinators read it** | Such a farm goes on as before, and a lone coordinator with an old mount is refused | A farm with one coordinator must start a worker for a backup |
 
-If every node that runs has the former copy, then that is the store that the farm uses, and the backup goes there.
+If the leader and most of the workers that are up have the former copy, then that is the store that the farm uses, and the backup goes there.
 
 **Test.** `simulator.LeaderOnAFormerCopy.AcknowledgesNoBackupThatIsOnlyThere`, which was an expected failure, and `simulator.BackupReaders.*`, of which the five that expect a refusal were seen to fail without the fix.
 
