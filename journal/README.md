@@ -231,6 +231,7 @@ the commits that it cites.
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
 | [a-department](a-department.md) | Can forty artists share one farm? | Their frames are simulated at the production shots' measured costs. | - |
+| [build-time](build-time.md) | How can a clean build and CI take less time, with nothing less checked? | The sources of a folder compile as one unit, and CI's builds run beside the tests that wait. | `ferry` builds in 44 CPU minutes, from 84 |
 | [faults-after-the-split-of-job](faults-after-the-split-of-job.md) | Does a farm under load and faults keep its promises after the split of `Job`, the film's new seam and the new rules for leaving workers? | Every image was exact. One run left a removed region behind, and a scripted test lost a scene during an election; both are fixed. | 114 faults, 946 jobs and 205,937 checks in five runs |
 | [fuzzing](fuzzing.md) | Can hostile bytes crash a node? | Fuzzers cover the inputs and the wire, under sanitizers. | 11 findings in the first runs |
 | [guards](guards.md) | How does CI notice a loss of speed? | It counts what speed depends on, and times nothing. | 37 counts |

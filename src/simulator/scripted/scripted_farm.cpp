@@ -1,6 +1,7 @@
 #include "simulator/scripted/scripted_farm.h"
 
 #include "coordinator/jobs/job_requests.h"
+#include "coordinator/released/version_bar.h"
 #include "harbor/plan/harbor_plan.h"
 #include "protocol/api/http_api.h"
 #include "protocol/wire/bake_terms.h"
@@ -208,10 +209,14 @@ void ScriptedFarm::add_finished_jobs(uint32_t count, Frame frame) {
   run_for(1s);
   for (auto& coordinator : coordinators_) coordinator.reset();
   run_for(100ms);
+  Election::Entries entries;
+  for (const auto& [key, value] : etcd_.entries()) {
+    if (key.starts_with(kDataPrefix)) entries[key.substr(kDataPrefix.size())] = value;
+  }
+  released::extract_version_bar(entries);
   pb::FarmRecord farm;
-  farm.ParseFromString(etcd_.entries().at(kDataPrefix + FarmState::kKey));
-  const auto scene =
-      parse_records<pb::SceneRecord>(etcd_.entries(), kDataPrefix + HeldScene::kPrefix).at(0);
+  farm.ParseFromString(entries.at(FarmState::kKey));
+  const auto scene = parse_records<pb::SceneRecord>(entries, HeldScene::kPrefix).at(0);
   for (uint32_t i = 0; i < count; ++i) {
     pb::JobRecord record = new_job_record(order(frame), scene);
     record.set_number(farm.next_job());

@@ -104,6 +104,7 @@ class Viewers(PageTest):
         pilot = read_exr(self.folder / "pilot.exr")["G"]
 
         self.browser.open(self.url, f"jobs/{job}")
+        self.browser.find("canvas")
         wait_until(lambda: (self.browser.picture() == (0x22, 0x25, 0x2B)).all(axis=2).mean() < 0.01, "the picture")
         self.assertGreater(self.browser.picture().std(), 5)
 
