@@ -62,7 +62,7 @@ class SolidRules {
   Sides sides_of(const SolidStack& stack, Solid solid, bool from_outside) const;
   // Takes a ray through a solid's surface. A full stack forgets its lowest solids, which glass that
   // is not closed may never need again.
-  void cross(SolidStack& stack, Solid solid, bool from_outside) const {
+  void cross(SolidStack& stack, const Solid& solid, bool from_outside) const {
     if (stack.is_alone(solid, from_outside)) {
       stack.solids[0] = from_outside ? solid : Solid{};
     } else if (from_outside) {

@@ -3,6 +3,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <cstring>
 
 #include "shading/material/glass_priority.h"
 
@@ -38,10 +39,10 @@ struct SolidStack {
 
   bool empty() const { return solids[0].is_air(); }
   // Whether a ray that meets the surface of `solid` has the air on one side of that, and no other
-  // solid on either. Most glass is met so.
-  bool is_alone(Solid solid, bool from_outside) const {
+  // solid on either. Most glass is met so. A surface's `solid` has no repeats.
+  bool is_alone(const Solid& solid, bool from_outside) const {
     if (from_outside) return empty();
-    return solids[0].is_like(solid) && solids[0].repeats == 0 && solids[1].is_air();
+    return std::memcmp(&solids[0], &solid, sizeof(Solid)) == 0 && solids[1].is_air();
   }
   size_t size() const {
     size_t count = 0;

@@ -17,19 +17,30 @@ void make_clear_pane(int lane, const Surfaces& surfaces, TexturedSurfaces& textu
   textured.solids.outranked = textured.solids.outranked || own;
 }
 
-// A glass that only a texture or a network makes has the usual priority.
-Solid solid_at(const Frame& frame, const Surfaces& surfaces, int lane, std::optional<float> ior,
-               GlassPriority priority) {
+GlassPriority priority_at(const Frame& frame, const Surfaces& surfaces, int lane) {
+  const HitPrimitive& hit = surfaces.hits[lane];
+  return frame.objects.solids().priority_of(*hit.region, hit.surface());
+}
+
+// Returns the solid that lies behind a surface of glass.
+[[gnu::always_inline]] inline Solid solid_at(const Frame& frame, const Surfaces& surfaces, int lane,
+                                             float ior) {
+  const MaterialOverrides& materials = frame.materials;
+  // Only extras state a priority. Glass that only a texture or a network makes has the usual one.
+  const GlassPriority stated =
+      surfaces.has_extras ? priority_at(frame, surfaces, lane) : kNoGlassPriority;
   return frame.objects.solids().solid_of(
-      frame.materials.medium_of(surfaces.materials[lane]->name),
-      frame.objects.unblocked(surfaces.objects[lane]), ior,
-      priority != kNoGlassPriority ? priority : kUsualGlassPriority);
+      materials.absorbs() ? materials.medium_of(surfaces.materials[lane]->name) : kClearMedium,
+      frame.has_unshaded_lights ? frame.objects.unblocked(surfaces.objects[lane]) : 0,
+      // No solid has an index below one, so such a number is a ratio already.
+      frame.nests_glass && ior >= 1 ? std::optional(ior) : std::nullopt,
+      stated != kNoGlassPriority ? stated : kUsualGlassPriority);
 }
 
 // For a lane whose ray is in some other solid than the one that it has met.
 [[gnu::noinline]] void meet_within(const Frame& frame, Packet& packet, int lane, bool from_outside,
-                                   GlassPriority priority, const Surfaces& surfaces,
-                                   TexturedSurfaces& textured) {
+                                   const Surfaces& surfaces, TexturedSurfaces& textured) {
+  const GlassPriority priority = priority_at(frame, surfaces, lane);
   const SolidRules& rules = frame.objects.solids();
   const PathRay& path = *packet.paths[lane];
   const Mask own = Mask::of_bits(1U << lane);
@@ -62,32 +73,21 @@ void nest_solids(const Frame& frame, Packet& packet, Mask lacking, const Surface
   if (!any(lanes)) return;
   const Mask from_outside = dot(packet.ray.direction, surfaces.point.normal) <= 0;
   const Mask solids = lanes && gather(textured.parameters, &SurfaceParameters::thin_walled) == 0;
-  // No solid has an index below one, so such a number is a ratio already.
-  const Floats iors = gather(textured.parameters, &SurfaceParameters::ior);
-  const Mask has_index = Mask(frame.nests_glass) && iors >= 1;
-  const SolidRules& rules = frame.objects.solids();
-  // All such glass is clear, has the usual priority, and shades every light.
-  const bool is_plain = !surfaces.fibres && !surfaces.has_extras && frame.materials.empty() &&
-                        !frame.has_unshaded_lights;
-  const Mask plain = Mask(is_plain) && transmits;
-  for (const int lane : solids) {
-    const std::optional<float> ior = has_index[lane] ? std::optional(iors[lane]) : std::nullopt;
-    Solid solid;
-    GlassPriority priority = kUsualGlassPriority;
-    if (plain[lane]) {
-      solid = rules.solid_of(kClearMedium, 0, ior, priority);
-    } else {
-      priority = rules.priority_of(*surfaces.hits[lane].region, surfaces.hits[lane].surface());
-      if (priority == kNoGlassPriority && !transmits[lane]) continue;
-      if (!surfaces.is_strip(lane)) solid = solid_at(frame, surfaces, lane, ior, priority);
-    }
-    textured.solids.inside[lane] = solid;
-    if (inside[lane] && !packet.paths[lane]->solids.is_alone(solid, from_outside[lane]))
-      meet_within(frame, packet, lane, from_outside[lane], priority, surfaces, textured);
+  PerLane<Solid>& met = textured.solids.inside;
+  for (const int lane : solids&& transmits && !textured.strips)
+    met[lane] = solid_at(frame, surfaces, lane, textured.parameters[lane].ior);
+  for (const int lane : solids&& transmits&& inside) {
+    if (!packet.paths[lane]->solids.is_alone(met[lane], from_outside[lane]))
+      meet_within(frame, packet, lane, from_outside[lane], surfaces, textured);
   }
-  // A texture may have made the glass opaque here.
-  for (const int lane : solids && !transmits && !textured.solids.outranked)
-    textured.solids.inside[lane] = {};
+  // Where a texture has made glass opaque, a ray crosses the surface only if it is outranked.
+  for (const int lane : solids && !transmits) {
+    if (priority_at(frame, surfaces, lane) == kNoGlassPriority) continue;
+    if (!surfaces.is_strip(lane))
+      met[lane] = solid_at(frame, surfaces, lane, textured.parameters[lane].ior);
+    meet_within(frame, packet, lane, from_outside[lane], surfaces, textured);
+    if (!textured.solids.outranked[lane]) met[lane] = {};
+  }
 }
 
 }  // namespace ferry
