@@ -183,6 +183,24 @@ At 912c52b, with replicas, deputies, pieces and relays, all of seeds 10001 to 20
 That includes 19942, but the roles now draw their random numbers differently, so its orders may not be the
 same: the bound still takes no account of an order's size.
 
+## Rewinds of etcd while workers are reclaimed
+
+`ferry_simulator --seeds 100 --wrangler --faults reclaim,etcd-rewind,rewind-and-loss,clock-skew,kill-leader,kill-worker` fails 46 seeds at 41faba15. No failure is a broken promise, and none is a mistake of a checker.
+Each `reclaim` destroys a quarter or a half of the workers, and its notice may end after 0.1 s, or while there is no leader to arrange a handover. The promises outlast a rewind only while at most one worker is lost.
+Without `reclaim` the mix fails 1 seed of 100, where a retired worker and a lost one make the farm wait for an operator. Without the two rewinds it fails none.
+
+| Seeds | Message | Cause |
+|---|---|---|
+| 25 | After 120 s, "etcd has gone back in time, and only ... may have what it forgot" | The farm [waits for an operator](bugs/old-records-while-keepers-are-down.md) to forget the workers that are gone for good, as it promises to. These runs and the next 15 lost 3 to 83 workers, and 13 in the median. The wrangler cannot see the list of workers during that wait, so it forgets none |
+| 15 | After 120 s, "this coordinator does not lead" | The same wait, which the last leader logged in every one of these runs. The artist's last answer happened to come from a standby |
+| 5: seeds 35, 48, 50, 61 and 87 | A job is forgotten, or a change to a worker is lost | [Nobody who is up knows of the change](bugs/nobody-up-knows-of-a-change.md). These runs lost 7 to 62 workers, and etcd went back 9 to 44 times. We logged every heartbeat's newest copy and mark, and no worker that the last leader heard had either for the lost change |
+| 1: seed 9 | A count fell from 1 to 0 | etcd forgot the count, and all the workers that were up when it was shown were then destroyed. [The protocol](../docs/protocol/control.md#when-etcd-as-a-whole-has-forgotten) states this limit |
+
+**Wrong guess.** We suspected that a worker with notice leaves without handing over its copies of the records. In seed 87, where a leader was in office, the copy did reach a newcomer before the leaver ended. That newcomer was then destroyed 0.15 s after its own notice, while no leader was in office.
+
+No seed draws either rewind, so this mix arises only when it is named. `--faults` could refuse a rewind beside `reclaim`, `mass-loss`, `churn`, `lose-all`, `lose-worker` or `lose-region`.
+We left it allowed, since such a mix is how [a real bug](bugs/count-falls-beside-a-lost-keeper.md) was found. To have the simulated operator forget the lost workers would only turn the waits into forgotten changes, which the protocol allows from then on.
+
 ## What it does not show
 
 - Data races. Offloaded work runs at one moment, on the one thread.

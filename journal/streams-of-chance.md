@@ -33,7 +33,7 @@ No limit was changed.
 | `SmallStore.APushGoesAtItsPace` | 8 of 40, and now 0 of 30 | The simulated client chose coordinators at random, and could ask the standby for 2 s. The store's own calls take 54 s of the 55.9 that the test allows, so its margin is still thin | The simulated client follows a standby's hint, as a real one does |
 | `Store.APushIsRefusedWhileItIsFull` | 2 of 6 | It read the client's last answer at exactly 20 s, which could be a standby's | The client must be told the cause at some time within those 20 s |
 | `Simulation.NoCountFallsIfAWorkerIsLost...` | 1 of 1 | It wanted a poll of the status to catch a region short of copies, which 3 of 30 seeds had done before, and none did now | It wants the event that it is about: a worker that holds blobs is lost as etcd goes back |
-| `WorkUnderWay.IsNotAwaitedFromAStraggler` | 1 of 60 with other numbers of threads, and 0 of 40 with its own | The leader never judged the straggler to be slow. Why not was not traced | None |
+| `WorkUnderWay.IsNotAwaitedFromAStraggler` | 1 of 60 with other numbers of threads, and 0 of 40 with its own | The leader never judged the straggler to be slow. A later trace found [three ways in which a straggler still delays a frame](work-under-way.md#where-a-straggler-still-costs-time) | None |
 | `Simulation.SharesTheFarmBesideAFlood` | 1 of 4 for seed 3 on other machines, and 0 of 36 on its own | [An open bug](bugs/resting-job-loses-its-share.md), with a frame of subsurface walks | None. The check is as it was, so that bug can still fail a seed |
 
 **Wrong guess.** The frame of the flood's seed 2 had mattes, so we took it to lack room at its keepers. A script with that frame of eight tiles showed no unfairness in eight timings. With one tile and slower turns it does.

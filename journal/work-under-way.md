@@ -42,6 +42,17 @@ The last change took speculation from a seventh of the paths to none. The rest o
 **Slow workers.** One of four simulated workers was made 8 to 200 times slower in mid-frame. Thirty-two such runs took 1,074 s in all, and 1,079 s when tiles moved at once.
 At first a straggler's own pieces were raced only once they were overdue. One run then took 61 s and not 43, probably since it had made everybody's pieces slow. They are now raced at once.
 
+## Where a straggler still costs time
+
+`WorkUnderWay.IsNotAwaitedFromAStraggler` makes one of four workers 200 times slower, so that each of its turns takes 5 to 80 s, and allows the frame 90 s. At 41faba15 it fails for 2 of the 200 values of `FERRY_SIMULATOR_TIMING` from 1 to 200.
+The other runs took 26 to 82 s, and 38 s in the median. The leader usually relieves the straggler about 3 s after it slows down, but in five runs that took 25 to 50 s. The traces show three causes, which cost only time. None is mended, and the test is as it was.
+
+| Timings | Cause | Possible remedy |
+|---|---|---|
+| 9, which fails, and probably 23 and 148 | The worker slowed down before it had loaded the job. `ThreadMeter` counts only turns of tracing as busy time, so `Speeds` had no measurement of the worker for 47 s, while the others' rays waited for its regions | Count loading as busy time, or relieve a worker that loads far later than the others |
+| 28 and 102 | One of the worker's two threads was in a long turn, and the other was idle. `Speeds` ignores a slow worker whose load is under a half, and this load stayed at the very edge of that rule for about 40 s. A worker with more threads would be well below it | Judge a worker by its oldest open turn too |
+| 78, which fails | The straggler was relieved in time, but a healthy keeper's own piece still lacked its last few paths, probably in a turn that the straggler had begun long before. Nobody races a healthy keeper for its own piece, and that home's deadline had backed off to 48 s | Treat the relief of a straggler as a loss of rays, so that the shorter deadline applies |
+
 ## What is still discarded
 
 - A stop loses the pixels that have a path in flight, and after a loss that is up to half of what is open. The stand-in's frame has only 8,300 paths for each worker, which are all open at once.
