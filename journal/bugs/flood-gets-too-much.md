@@ -29,4 +29,10 @@ open unit always has room. 100 new seeds of `--flood` passed.
 
 **A second cause.** The fix guarded only the first job in line. Once the simulator's timing had changed, seed 91500030 failed again: the first job was in its tail and could not fill the farm, and the second had no unit
 at any keeper for 22 s, because the flood's jobs took each unit's room as it came free. The first guess was that the flood's first passes were overtaking it, but a log of each keeper's open units showed that it had no work to be overtaken.
-A keeper now leaves room for any job that is ahead of the one that asks. `worker.TileSchedulerTest.LaterJobsCannotTakeAllTheRoomForUnitsFromTheSecond` was seen to fail without that.
+`worker.TileSchedulerTest.LaterJobsCannotTakeAllTheRoomForUnitsFromTheSecond` was seen to fail without either of these two fixes.
+
+| Fix | Seed 1127, on workers of 512 KB, where the limit is 1,640 s | Verdict |
+|---|---|---|
+| None | 1,509 s | |
+| Later jobs leave room for any job that is ahead of them (e2e22508) | Failed, at 98% | The room stood empty while the job ahead could not use it, so its first two frames took a quarter to a third longer |
+| **A job with no unit may open one if a job behind it has one** | 1,450 s | Nothing waits. A keeper's units may pass their share, up to half of the memory for units or 1 MB, and one tile |

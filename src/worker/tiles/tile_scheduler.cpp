@@ -285,7 +285,12 @@ bool TileScheduler::has_room_for(JobId job) const {
   }
   const bool is_half_full = 2 * count.all >= kUnitsPerThread * context_.options.threads ||
                             2 * bytes.all >= context_.budget.units / 4;
-  if (is_half_full && must_leave_room_for_one_ahead_of(job)) return false;
+  if (is_half_full && must_leave_room_for_the_first(job)) return false;
+  // Jobs that are behind this one may take each unit's room as it comes free.
+  if (count.own == 0 && has_a_unit_of_a_job_behind(job) &&
+      bytes.all < max(context_.budget.units / 2, 2 * MemoryBudget::kMostPieceBytes)) {
+    return true;
+  }
   const size_t jobs = context_.cluster.lineup.size();
   // Other jobs may have filled the room before this one came first, and their units now end slowly.
   const bool is_first = jobs > 0 && context_.cluster.lineup.front() == job_number(job);
@@ -301,18 +306,23 @@ bool TileScheduler::has_room_for(JobId job) const {
 }
 
 // A small keeper has room for only a few units. Thieves ask for later jobs as soon as one is free,
-// and could keep a job that is ahead of those in line from ever having one.
-bool TileScheduler::must_leave_room_for_one_ahead_of(JobId job) const {
-  const auto waits_for_a_unit = [&](uint32_t number) {
-    const LoadedJob* ahead = loader_.ready(number);
-    if (ahead == nullptr) return false;
-    const auto open = units_.lower_bound({ahead->id});
-    const auto next = next_units_.lower_bound({{ahead->id, 0}});
-    return (open == units_.end() || open->first.job != ahead->id) && next != next_units_.end() &&
-           next->rank.job == ahead->id;
-  };
+// and could keep the first job in line from ever having one.
+bool TileScheduler::must_leave_room_for_the_first(JobId job) const {
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
-  return std::any_of(lineup.begin(), std::ranges::find(lineup, job_number(job)), waits_for_a_unit);
+  const LoadedJob* first = lineup.empty() ? nullptr : loader_.ready(lineup.front());
+  if (first == nullptr || first->id == job) return false;
+  const auto open = units_.lower_bound({first->id});
+  const auto next = next_units_.lower_bound({{first->id, 0}});
+  return (open == units_.end() || open->first.job != first->id) && next != next_units_.end() &&
+         next->rank.job == first->id;
+}
+
+bool TileScheduler::has_a_unit_of_a_job_behind(JobId job) const {
+  const std::vector<uint32_t>& lineup = context_.cluster.lineup;
+  const auto place = std::ranges::find(lineup, job_number(job));
+  return std::ranges::any_of(units_, [&](const auto& entry) {
+    return std::find(place, lineup.end(), job_number(entry.first.job)) != lineup.end();
+  });
 }
 
 std::optional<Piece> TileScheduler::give(Taker taker, WorkRank bound) {

@@ -117,7 +117,9 @@ class TileScheduler {
   bool is_reserved(const Unit& unit, const Slot& slot, WorkerNumber taker) const;
   bool is_overdue(const Unit& unit, const Slot& slot, Taker taker) const;
   bool has_room_for(JobId job) const;
-  bool must_leave_room_for_one_ahead_of(JobId job) const;
+  bool must_leave_room_for_the_first(JobId job) const;
+  // `job` must have no open unit of its own.
+  bool has_a_unit_of_a_job_behind(JobId job) const;
   std::optional<Piece> give(Taker taker, WorkRank bound);
   std::optional<Piece> give_claimed(WorkerNumber thief, const Piece& piece);
   Piece hand_out(const TileStateName& from, uint32_t index, WorkerNumber taker);
