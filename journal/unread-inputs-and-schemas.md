@@ -1,6 +1,6 @@
 # Refusing unread inputs and schemas
 
-**Topic:** Importing and baking. **Question:** How are a shader's unread inputs and a prim's unknown schemas found? **Answer:** A network records what its readers ask for, and a test has a verdict on each of USD's schemas. **Key number:** 1,501 of 1,926 public files render with no `--allow`, against 1,491
+**Topic:** Importing and baking. **Question:** How are a shader's unread inputs and a prim's unknown schemas found? **Answer:** A network records what its readers ask for, and a test has a verdict on each of USD's schemas. **Key number:** 1,877 of 2,357 public files render with no `--allow`, against 1,845
 
 **Decision:** each input of a shader is read, harmless, idle or refused, and so is each schema. **Date:** 2027-01-10. **Status:** adopted.
 
@@ -29,18 +29,26 @@ Houdini's barn doors were first refused by their schema, though Ferry reads them
 
 ## Public files
 
-Every USD layer and `.mtlx` material of six repositories that 98a71f27 could render, with or without `--allow`, was read by `ferry shot`. Each file whose outcome had changed was then rendered.
-The counts include [the changes to controls](switches-and-idle-controls.md). glTF and pbrt files were not tried, since nothing changed for them.
+Every USD layer, `.mtlx` material, glTF file and pbrt file of nine repositories that 98a71f27 could render, with or without `--allow`, was rendered by 41faba15 at 16x12 with one sample.
+The counts include [the changes to controls](switches-and-idle-controls.md), the reading of render settings, nested glass and cube maps. They say whether a file renders, and no pictures were compared.
 
-| From | Tried | No `--allow`, at 98a71f27 | Now | Gained | Newly refused |
+| From | Tried | No `--allow`, at 98a71f27 | At 41faba15 | Gained | Newly refused |
 |---|---|---|---|---|---|
 | usd-wg/assets | 296 | 290 | 290 | 0 | 0 |
-| arnold-usd | 683 | 475 | 482 | 9 | 2 |
-| OpenUSD | 401 | 321 | 320 | 0 | 1 |
-| MaterialX | 115 | 84 | 85 | 1 | 0 |
+| arnold-usd | 683 | 475 | 503 | 30 | 2 |
+| OpenUSD | 401 | 321 | 321 | 1 | 1 |
+| MaterialX | 118 | 87 | 88 | 1 | 0 |
 | maya-usd | 339 | 301 | 304 | 3 | 0 |
 | hdMoonray | 92 | 20 | 20 | 0 | 0 |
-| **All** | **1,926** | **1,491** | **1,501** | **13** | **3** |
+| glTF-Asset-Generator | 217 | 183 | 183 | 0 | 0 |
+| glTF-Blender-IO | 68 | 59 | 59 | 0 | 0 |
+| houdini-pbrt-v4 | 143 | 109 | 109 | 0 | 0 |
+| **All** | **2,357** | **1,845** | **1,877** | **35** | **3** |
+
+Each of the 480 refused files renders with `--allow all`, and the 34 files that 98a71f27 could not render at all still end with an error.
+Of the 1,926 USD and `.mtlx` files, 1,523 render with no `--allow`, against 1,491 at 98a71f27 and 1,501 before render settings were read.
+A later commit, b68468ee, refuses more controls. It was given 1,584 of the 1,877 files, among them all those of arnold-usd, hdMoonray, OpenUSD and maya-usd, and refused none.
+Two layers of one crowd passed that run's limit of 90 s on a loaded machine. Tried again, the crowd took 33 s of CPU at each of the three commits.
 
 The three that are newly refused had wrong pictures. OpenUSD's has back plates. arnold-usd's test 1427.3 gives one key to an instancer that Ferry blurred, and its test 0151 asks Arnold for pixels of 4 to 3.
 The first count also refused three files for inputs. Two state colour spaces in a form that is now read, and one declares a node's outputs as inputs.
