@@ -34,6 +34,11 @@ Both commits were built from nothing by turns, three times, with no compiler cac
 The leader's ranges overlap, and the later commit has other changes to the leader, so these runs do not settle what `-O2` costs. Its longest callback was 38 to 45 ms before, and 39 to 43 ms after.
 An edit of one file now compiles its whole unit, which takes about 30 s in place of 10.
 
+## CI
+
+`.ci/run` starts the sanitizers' builds, clang-tidy and the planted bugs at idle priority, beside the tests. The tests that take more than two processors start first. In a fresh folder they used to start last,
+since a narrower test took every processor that came free, and the longest of them then ended long after all the others.
+
 ## What went wrong
 
 - Two classes were both named `ferry::Spread`. That was undefined behaviour before, and the units brought it to light.

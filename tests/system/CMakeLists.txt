@@ -10,6 +10,10 @@ function(add_system_test name labels processors timeout)
   set_tests_properties(${name} PROPERTIES
     ENVIRONMENT FERRY=$<TARGET_FILE:ferry>
     LABELS "${labels}" PROCESSORS ${processors} TIMEOUT ${timeout} SKIP_RETURN_CODE 77)
+  # CTest fills each free processor with the next test that fits, so wide tests would all start last.
+  if(processors GREATER 2)
+    set_tests_properties(${name} PROPERTIES COST ${timeout})
+  endif()
 endfunction()
 
 function(add_system_tests script)
