@@ -96,6 +96,8 @@ class MainJob:
             print(json.dumps(frame), file=record)
         explanation = self.ferry("explain", frame["job"])
         (self.options.out / f"job-{frame['job']}.txt").write_text(f"{row}\n{explanation}")
+        details = self.ferry("explain", frame["job"], "--json")
+        (self.options.out / f"job-{frame['job']}.json").write_text(details)
         print(f"{row}: job {frame['job']} took {frame['wall_s']:.1f} s", flush=True)
 
     def render_draft(self, row):

@@ -1,5 +1,7 @@
 #include "runtime/asio_runtime.h"
 
+#include <pthread.h>
+
 #include <asio/io_context.hpp>
 #include <asio/post.hpp>
 #include <asio/steady_timer.hpp>
@@ -19,6 +21,12 @@ std::mt19937_64 seeded_by_the_system() {
   std::random_device system;
   std::seed_seq seed{system(), system(), system(), system()};
   return std::mt19937_64(seed);
+}
+
+// The name is what `top -H`, `perf` and bench/watch_machine.py show.
+void name_this_thread(Runtime::Pool pool) {
+  [[maybe_unused]] thread_local const int once =
+      pthread_setname_np(pthread_self(), pool == Runtime::Pool::kCompute ? "compute" : "disk");
 }
 
 }  // namespace
@@ -101,15 +109,17 @@ void AsioRuntime::run_due_tasks() {
 }
 
 void AsioRuntime::run_in(Pool pool, Task work, Task done) {
-  asio::post(pool == Pool::kCompute ? parts_->compute : parts_->disk,
-             [&loop = parts_->loop, work = std::move(work), done = std::move(done)]() mutable {
-               sample_this_thread();
-               work();
-               asio::post(loop, [work = std::move(work), done = std::move(done)]() mutable {
-                 work = nullptr;
-                 done();
-               });
-             });
+  asio::post(
+      pool == Pool::kCompute ? parts_->compute : parts_->disk,
+      [&loop = parts_->loop, pool, work = std::move(work), done = std::move(done)]() mutable {
+        name_this_thread(pool);
+        sample_this_thread();
+        work();
+        asio::post(loop, [work = std::move(work), done = std::move(done)]() mutable {
+          work = nullptr;
+          done();
+        });
+      });
 }
 
 void AsioRuntime::write_log(const LogEntry& entry) { parts_->log.write(entry); }
