@@ -5,6 +5,7 @@
 #include "render/shade/light_grid.h"
 #include "render/shot_names.h"
 #include "scene/image_blob.h"
+#include "shading/shot/light_cache_shot.h"
 #include "shading/shot/shot_images.h"
 
 namespace ferry {
@@ -29,7 +30,8 @@ TexelImage within_gamut(TexelImage image, const Shot& shot) {
 
 }  // namespace
 
-Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobLoader& load_blob)
+Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobLoader& load_blob,
+             std::shared_ptr<const Bytes> table)
     : scene(std::move(index)),
       shot(std::move(settings)),
       grid(scene->grid().is_wide() ? scene->grid() : grid_for_lights(shot, scene->origin())),
@@ -49,6 +51,14 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           {grid, scene->light_anchors(), shot.camera.position}, scene->light_motions(),
           baked_glows(shot, scene->names().objects)) {
   check_material_names(shot, scene->names().materials);
+  if (shot.is_training) cells = {shot, scene->origin()};
+  if (uses_light_cache(shot)) {
+    if (!table) throw BadInput("the shot's light cache has not been trained");
+    const Shot training = training_shot(bare_shot(shot));
+    cells = {training, scene->origin()};
+    if (light_cache.emplace(training, std::move(table)).empty()) light_cache.reset();
+  }
+  has_cuts = shot.is_training || light_cache;
 }
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/sampling/sampler.h"
+#include "render/cache/light_cache.h"
 #include "render/film/film.h"
 #include "render/film/indirect_clamp.h"
 #include "render/path/credit.h"
@@ -22,7 +23,10 @@ struct Frame {
   // Gives an image blob that the shot names.
   using BlobLoader = std::function<Bytes(const BlobId&)>;
 
-  Frame(std::shared_ptr<const SceneIndex> scene, Shot shot, const BlobLoader& load_blob);
+  // `table` is that of the light cache. Throws BadInput if the shot uses one, and it is missing or
+  // malformed.
+  Frame(std::shared_ptr<const SceneIndex> scene, Shot shot, const BlobLoader& load_blob,
+        std::shared_ptr<const Bytes> table = nullptr);
 
   // The pixel that a sampler is made for. It is counted from the frame's corner, and wraps round in
   // the overscan, so that a pixel has the same samples with any overscan.
@@ -88,6 +92,9 @@ struct Frame {
   Lights lights;
   Media media{shot, *scene, materials, objects};
   Credit credit{shot};
+  std::optional<LightCache> light_cache;  // Unless no path would end in it.
+  CellGrid cells;                         // Of that, or of the cache that this frame trains.
+  bool has_cuts = false;                  // There is either.
   bool has_fine_rays = grid.is_wide();
   bool has_media = media.dim();
   bool nests_glass = shot.nested_glass.value_or(scene->nests_glass());

@@ -12,6 +12,7 @@
 #include "base/system/activity.h"
 #include "base/system/resources.h"
 #include "base/units.h"
+#include "render/cache/training.h"
 #include "render/film/tile_grid.h"
 #include "render/image/allowed_attribute.h"
 #include "render/image/exr.h"
@@ -26,6 +27,7 @@ constexpr uint32_t kPathsPerRun = 32;
 constexpr uint64_t kUncountedMemory = 12 * kMegabyte;
 constexpr uint64_t kWaveMemory = kMegabyte;  // Each thread has one wave of rays.
 constexpr uint64_t kLeastCaches = 6 * kMegabyte;
+constexpr uint64_t kMostCellBytes = 512 * kMegabyte;  // For the sums of a light cache's training.
 // Those allowances are ample for a small frame, so one that needs under this is never refused.
 constexpr uint64_t kSmallFrameMemory = 48 * kMegabyte;
 
@@ -85,23 +87,23 @@ uint64_t two_largest_regions(const SceneIndex& scene) {
 
 uint64_t wave_bytes() { return tbb::this_task_arena::max_concurrency() * kWaveMemory; }
 
-uint64_t writing_bytes(const Frame& frame, const ReferenceOptions& options, int threads) {
-  return options.spares_for_an_exr ? exr_writing_bytes(image_header(frame.shot, {}), threads) : 0;
+uint64_t writing_bytes(const Shot& shot, const ReferenceOptions& options, int threads) {
+  return options.spares_for_an_exr ? exr_writing_bytes(image_header(shot, {}), threads) : 0;
 }
 
 // What a render takes besides its caches, its image and what is resident before it begins.
-uint64_t working_bytes(const Frame& frame, const ReferenceOptions& options, int threads) {
-  return kUncountedMemory + max(threads * kWaveMemory, writing_bytes(frame, options, threads)) +
-         options.spare_a_pixel * frame.shot.window().area();
+uint64_t working_bytes(const Shot& shot, const ReferenceOptions& options, int threads) {
+  return kUncountedMemory + max(threads * kWaveMemory, writing_bytes(shot, options, threads)) +
+         options.spare_a_pixel * shot.window().area();
 }
 
 // However little is left, the render goes on: a cache that is too small only costs time.
-Budgets share_memory(const Frame& frame, const ReferenceOptions& options) {
+Budgets share_memory(const Frame& frame, const ReferenceOptions& options, uint64_t spare) {
   const SceneIndex& scene = *frame.scene;
-  const uint64_t memory = options.memory;
+  const uint64_t memory = options.memory - spare;
   // The program, the frame and the image are resident by now.
   const uint64_t fixed =
-      resident_bytes() + working_bytes(frame, options, tbb::this_task_arena::max_concurrency());
+      resident_bytes() + working_bytes(frame.shot, options, tbb::this_task_arena::max_concurrency());
   // A fifth is slack, for regions that threads still hold and for the allocator.
   const uint64_t caches = max(memory - min(memory, fixed), min(memory / 8, kLeastCaches)) / 5 * 4;
   uint64_t resident = scene.geometry_bytes();
@@ -141,13 +143,13 @@ int Reference::affordable_threads(uint64_t memory) const {
 
 // The allowances are ample. So it refuses by the part of them that the simplest frame was measured
 // to take, and names the whole.
-void Reference::require_room_for(const Frame& frame, uint64_t loading_peak, uint64_t finishing) {
+void Reference::require_room_for(const Shot& shot, uint64_t loading_peak, uint64_t finishing) {
   if (kIsSanitized) return;
-  const uint64_t pixels = frame.shot.window().area();
-  const uint64_t image = image_header(frame.shot, {}).channels.size() * sizeof(float) * pixels;
+  const uint64_t pixels = shot.window().area();
+  const uint64_t image = image_header(shot, {}).channels.size() * sizeof(float) * pixels;
   const int threads = tbb::this_task_arena::max_concurrency();
   const uint64_t of_threads =
-      max(wave_bytes(), min(writing_bytes(frame, options_, threads), 2 * image));
+      max(wave_bytes(), min(writing_bytes(shot, options_, threads), 2 * image));
   const uint64_t least =
       image + max(max(of_threads / 2, options_.spare_a_pixel * pixels / 10 * 9), finishing);
   leave_room(least);
@@ -155,7 +157,7 @@ void Reference::require_room_for(const Frame& frame, uint64_t loading_peak, uint
   if (max(loading_peak, resident + least) <= max(options_.memory, kSmallFrameMemory)) return;
 
   const auto needed_with = [&](uint64_t memory) {
-    const uint64_t working = working_bytes(frame, options_, affordable_threads(memory));
+    const uint64_t working = working_bytes(shot, options_, affordable_threads(memory));
     return kLeastCaches +
            max(loading_peak, resident + image + working + finishing + finishing / 20);
   };
@@ -182,15 +184,38 @@ uint64_t Reference::leave_room(uint64_t bytes) {
   return options_.memory - min(options_.memory, resident_bytes());
 }
 
-void Reference::make_caches(const Frame& frame) {
+void Reference::make_caches(const Frame& frame, uint64_t spare) {
   const SceneIndex& scene = *frame.scene;
-  const Budgets budgets = share_memory(frame, options_);
+  const Budgets budgets = share_memory(frame, options_, spare);
   pages_.emplace(budgets.pages);
   regions_.emplace(scene, blobs_, budgets.regions, &*pages_);
   if (!options_.preload || budgets.regions < scene.geometry_bytes()) return;
   tbb::enumerable_thread_specific<RegionCache::Reader> readers(std::ref(*regions_));
   tbb::parallel_for(size_t{0}, scene.regions().size(),
                     [&](size_t region) { readers.local().get(region); });
+}
+
+TrainedCache Reference::train(const Frame& training,
+                              const std::function<void(double)>& on_progress) {
+  const uint64_t for_cells = min(options_.memory / 4, kMostCellBytes);
+  leave_room(for_cells);
+  if (!regions_) make_caches(training, for_cells);
+  tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(training), std::cref(blobs_),
+                                                       std::ref(*regions_), std::ref(*pages_),
+                                                       options_.merging);
+  const auto paths = static_cast<double>(training.shot.window().area());
+  std::atomic<uint64_t> paths_done = 0;
+  const auto trace = [&](TileSums& tile) {
+    sample_this_thread();
+    const ScopedActivity doing(Activity::kTracing);
+    tracers.local().add_samples(0, 1, tile);
+    const auto done = static_cast<double>(paths_done += tile.rect().area());
+    if (on_progress) on_progress(min(done / paths, 1.0));
+  };
+  TrainedCache trained{
+      std::make_shared<const Bytes>(train_light_cache(training.shot, for_cells, trace))};
+  for (const LocalTracer& tracer : tracers) trained.counts.add(tracer.counts());
+  return trained;
 }
 
 ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {

@@ -29,6 +29,11 @@ struct ReferenceResult {
   double loading_cpu_seconds = 0;  // The part of that which brought regions and pages into memory.
 };
 
+struct TrainedCache {
+  std::shared_ptr<const Bytes> table;
+  TraceCounts counts;
+};
+
 // Makes the images that a farm must equal: a plain loop over pixels and samples, on the threads of
 // the calling TBB arena. It shares the stages with the workers, and none of their routing or
 // queues. What it reads of its scene stays for the next frame.
@@ -41,7 +46,7 @@ class Reference {
   // Throws BadInput, with a figure that is enough, if the frame's image does not fit beside what is
   // resident, or what the caller needs before or after the tracing. It allocates nothing.
   // `loading_peak` is the whole process's, and `finishing` comes on top of the image.
-  void require_room_for(const Frame& frame, uint64_t loading_peak, uint64_t finishing);
+  void require_room_for(const Shot& shot, uint64_t loading_peak, uint64_t finishing);
   // Forgets what it has read of the scene, if the process could not otherwise take that much more.
   // Returns how much it may now take.
   uint64_t leave_room(uint64_t bytes);
@@ -49,6 +54,9 @@ class Reference {
   // Called from any thread, as each tile is finished. It may read only that part of the image.
   using OnTile = std::function<void(const Image&, const PixelRect& tile, uint64_t paths_done)>;
 
+  // Traces the frame of a `training_shot`, and returns the table of its light cache. `on_progress`
+  // gets the share that is done, from any thread.
+  TrainedCache train(const Frame& training, const std::function<void(double)>& on_progress = {});
   ReferenceResult render(const Frame& frame, const OnTile& on_tile = {});
   // One image for each rectangle. The work is cut finely, so that a few small crops can occupy
   // many threads while they wait for a slow BlobSource. `on_progress` gets the share that is done.
@@ -56,7 +64,7 @@ class Reference {
                                   const std::function<void(double)>& on_progress);
 
  private:
-  void make_caches(const Frame& frame);
+  void make_caches(const Frame& frame, uint64_t spare = 0);
 
   const BlobSource& blobs_;
   const ReferenceOptions options_;

@@ -22,6 +22,7 @@
 #include "render/image/darkness_check.h"
 #include "render/image/image_output.h"
 #include "render/reference.h"
+#include "shading/shot/light_cache_shot.h"
 
 namespace ferry {
 namespace {
@@ -60,6 +61,18 @@ Bytes load_shot_blob(const ChosenShot& chosen, const ReadableScene& scene, const
   return scene.blobs().read(id);
 }
 
+struct Training {
+  TrainedCache cache;
+  double cpu_seconds = 0;
+};
+
+Training train(const Frame& training, Reference& reference) {
+  const double before = cpu_seconds_used();
+  ProgressBar bar("Training the light cache");
+  TrainedCache cache = reference.train(training, [&](double share) { bar.update(share, ""); });
+  return {std::move(cache), cpu_seconds_used() - before};
+}
+
 ReferenceResult trace(const Frame& frame, Reference& reference, Viewer* viewer) {
   const uint32_t samples = frame.shot.samples;
   const auto paths = static_cast<double>(frame.shot.window().area() * samples);
@@ -85,8 +98,9 @@ nlohmann::ordered_json describe_visits(std::vector<uint64_t> visits) {
            static_cast<double>(hot) / static_cast<double>(std::max<uint64_t>(total, 1))}};
 }
 
-void write_stats(const ReferenceResult& result, double wall_seconds, const std::string& path) {
-  const nlohmann::ordered_json stats = {
+void write_stats(const ReferenceResult& result, const Training& training, double wall_seconds,
+                 const std::string& path) {
+  nlohmann::ordered_json stats = {
       {"paths", result.counts.paths},
       {"rays", result.counts.rays},
       {"merged_rays", result.counts.merged_rays},
@@ -98,6 +112,12 @@ void write_stats(const ReferenceResult& result, double wall_seconds, const std::
       {"texture_bytes", result.counts.texture_bytes},
       {"peak_bytes", peak_resident_bytes()},
       {"region_visits", describe_visits(result.counts.region_visits)}};
+  if (const TrainedCache& cache = training.cache; cache.table) {
+    stats["light_cache"] = {{"paths", cache.counts.paths},
+                            {"rays", cache.counts.rays},
+                            {"cpu_s", training.cpu_seconds},
+                            {"bytes", cache.table->size()}};
+  }
   write_file_atomically(path, bytes_of(stats.dump(2) + "\n"));
 }
 
@@ -114,17 +134,25 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
                                           reading_of(options.scene, options.frames));
   options.finishing.request_layers(chosen.shot);
   outline.check(chosen.shot, chosen.name);
-  const Frame frame(scene.index(), chosen.shot,
-                    [&](const BlobId& id) { return load_shot_blob(chosen, scene, id); });
+  const OutputFrame time = time_of(options.import, number);
+  const std::string output = numbered(options.output, time);
+  options.finishing.check(output, chosen.shot.color_space);
+  const auto load = [&](const BlobId& id) { return load_shot_blob(chosen, scene, id); };
+  const bool is_cached = uses_light_cache(chosen.shot);
+  std::optional<Frame> stage(std::in_place, scene.index(),
+                             is_cached ? training_shot(chosen.shot) : chosen.shot, load);
   // An earlier peak is that of a bake, and a later frame's has the caches in it.
   const uint64_t peak = peak_resident_bytes();
   const uint64_t loading_peak = peak > earlier_peak && !loading_bytes ? peak : 0;
   if (!loading_bytes) loading_bytes = loading_peak - min(loading_peak, before);
-  const OutputFrame time = time_of(options.import, number);
-  const std::string output = numbered(options.output, time);
-  options.finishing.check(output, frame.shot.color_space);
-  const uint64_t finishing = options.finishing.least_bytes(frame.shot.window());
-  reference.require_room_for(frame, loading_peak, finishing);
+  const uint64_t finishing = options.finishing.least_bytes(chosen.shot.window());
+  reference.require_room_for(chosen.shot, loading_peak, finishing);
+  Training training;
+  if (is_cached) {
+    training = train(*stage, reference);
+    stage.emplace(scene.index(), chosen.shot, load, training.cache.table);
+  }
+  const Frame& frame = *stage;
   Viewer* viewer = options.display.viewer();
   if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
   ReferenceResult result = trace(frame, reference, viewer);
@@ -132,7 +160,7 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   malloc_trim(0);  // The tracers have ended, and writing needs their room.
   options.finishing.write(result.image, output, reference.leave_room(finishing));
   if (!options.stats.empty())
-    write_stats(result, seconds_since(start), numbered(options.stats, time));
+    write_stats(result, training, seconds_since(start), numbered(options.stats, time));
   const PixelRect window = frame.shot.window();
   print_note("Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
              window.height(), frame.shot.samples, format_duration(seconds_since(start)),

@@ -42,6 +42,13 @@ std::vector<uint32_t> parse_pixels(std::string_view text, std::string_view form,
   return numbers;
 }
 
+LightCacheMode parse_light_cache(std::string_view text) {
+  const shot_fields::Names names = shot_fields::names_of(LightCacheMode{});
+  const auto found = std::ranges::find(names, text);
+  if (found == names.end()) throw BadInput("'{}' is not one of {}", text, fmt::join(names, ", "));
+  return static_cast<LightCacheMode>(found - names.begin());
+}
+
 bool is_like_a_file(const std::string& choice) {
   return choice.ends_with(".json") || choice.find('/') != std::string::npos;
 }
@@ -115,6 +122,10 @@ void ShotOptions::add_to(CLI::App& command) {
   add("--seed", "N", "Chooses the noise", [this](Text text) {
     seed_ = parse_whole_number(text, 0, std::numeric_limits<uint64_t>::max());
   });
+  add("--light-cache", "off|on|deep",
+      "End paths in a cache of bounced light: far less noise indoors, and a little bias. deep also "
+      "ends them within fur and volumes",
+      [this](Text text) { light_cache_ = parse_light_cache(text); });
   add("--crop", "X0,Y0,X1,Y1", "Only these pixels, from the top left, ends excluded",
       [this](Text text) {
         const std::vector<uint32_t> ends = parse_pixels(text, "X0,Y0,X1,Y1", ',', 0);
@@ -249,6 +260,7 @@ void ShotOptions::override_settings(Shot& shot) const {
   shot.samples = samples_.value_or(shot.samples);
   shot.bounces = bounces_.value_or(shot.bounces);
   shot.seed = seed_.value_or(shot.seed);
+  shot.light_cache = light_cache_.value_or(shot.light_cache);
   shot.aovs = aovs_.value_or(shot.aovs);
   check_shot(shot, "the shot options");
 }

@@ -84,6 +84,7 @@ class ShotOptions {
   std::optional<uint32_t> samples_;
   std::optional<uint32_t> bounces_;
   std::optional<uint64_t> seed_;
+  std::optional<LightCacheMode> light_cache_;
   std::optional<PixelRect> crop_;
   std::optional<Aovs> aovs_;
   mutable std::optional<ShotText> text_;

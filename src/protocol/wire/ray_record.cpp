@@ -150,6 +150,7 @@ struct PathRecord {
     part.if_set(path.retrace.label.within);
     describe_solids<1, 3>(part);
     describe_solids<3, SolidStack::kCapacity>(part);
+    part.when(path.is_past_cut);
 
     part.check_whole("a ray has crossed too many panes", [&] {
       return path.crossings <= kMostCrossings &&

@@ -18,7 +18,8 @@ struct Contribution {
   uint32_t clamped_sample = 0;
 };
 
-// What a camera ray saw, for alpha and the AOVs.
+// What a camera ray saw, for alpha and the AOVs. In the training of a light cache it is the path's
+// cut instead, and has only the `cell`, and the path's weight in `albedo`.
 struct FirstHit {
   Rgb albedo;
   Vec3f normal;
@@ -26,6 +27,7 @@ struct FirstHit {
   NameId object = 0;
   Vec3f position;  // In the source scene's own coordinates.
   Vec2f motion{};  // As Camera::pace_of gives it.
+  uint64_t cell = 0;
 };
 
 }  // namespace ferry

@@ -1,5 +1,6 @@
 #include "render/film/film.h"
 
+#include "shading/shot/light_cache_shot.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {
@@ -40,6 +41,10 @@ Image image_header(const Shot& shot, const BlobId& scene) {
                       {"ferry:samples", static_cast<int>(shot.samples)},
                       {"ferry:bounces", static_cast<int>(shot.bounces)},
                       {"ferry:camera", camera_to_json(camera)}};
+  if (const uint32_t paths = training_paths(shot); paths > 0) {
+    image.attributes["ferry:light_cache"] = shot.light_cache == LightCacheMode::kDeep ? "deep" : "on";
+    image.attributes["ferry:light_cache_paths"] = static_cast<int>(paths);
+  }
   layout.parts().describe(image);
   return image;
 }

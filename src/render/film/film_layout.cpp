@@ -16,11 +16,11 @@ constexpr uint32_t kSpecular = 3;
 
 }  // namespace
 
-FilmLayout::FilmLayout(const Shot& shot) : groups_(shot), parts_(shot) {
+FilmLayout::FilmLayout(const Shot& shot) : groups_(shot), parts_(shot), has_cuts_(shot.is_training) {
   const Aovs& aovs = shot.aovs;
   add_channels("", "RGB", Source::kBeauty, 0);
   add_channels("", "A", Source::kMean, kAlpha);
-  ungrouped_ = kAlpha + 1;
+  ungrouped_ = has_cuts_ ? kFirstOfCut + 4 : kAlpha + 1;
   for (const HitLayer& layer : kHitLayers) {
     if (!(aovs.*layer.wants_mean)) continue;
     hit_layers_.push_back(&layer);
@@ -64,6 +64,11 @@ size_t FilmLayout::pixel_bytes() const {
 }
 
 uint32_t FilmLayout::add_first_hit(const FirstHit& hit, Sum* pixel) const {
+  if (has_cuts_) {
+    pixel[kFirstOfCut] += hit.cell;
+    for (int i = 0; i < 3; ++i) pixel[kFirstOfCut + 1 + i] += to_sum(hit.albedo[i]);
+    return kFirstOfCut + 4;
+  }
   uint32_t next = kAlpha;
   pixel[next++] += to_sum(1);
   for (const HitLayer* layer : hit_layers_) {

@@ -22,6 +22,8 @@ struct HitLayer;
 //   the light of each further path expression
 //   each further group's light
 //
+// The training of a light cache has a cut in the place of alpha: its cell's key, and its weight.
+//
 // The beauty is the total of the groups, and the emission pass is what the other two passes leave
 // of it. So the groups add up to the beauty exactly, and so do the passes.
 //
@@ -33,6 +35,8 @@ class FilmLayout {
   static constexpr uint8_t kFormat = 1;
   static constexpr uint32_t kMaxChannels =
       13 + 3 * (LightGroups::kMost + PathAutomaton::kMostLayers);
+
+  static constexpr uint32_t kFirstOfCut = 3;
 
   struct Channel {
     enum class Source {
@@ -76,14 +80,17 @@ class FilmLayout {
   // Gives the value of each of those channels.
   void develop(const Sum* pixel, uint32_t samples, std::span<float> values) const;
 
- private:
+  // Where the three sums of a group begin, and those of the first path expression.
   uint32_t first_of(LightGroup group) const {
     return group == 0 || summed_groups_ == 1 ? 0 : ungrouped_ + 3 * (group - 1);
   }
+  uint32_t first_of_paths() const { return first_of_paths_; }
+  Sum beauty(const Sum* pixel, uint32_t channel) const;
+
+ private:
   void add_channels(std::string_view layer, std::string_view letters, Channel::Source source,
                     uint32_t first_index);
   void add_path_layers(const Aovs& aovs);
-  Sum beauty(const Sum* pixel, uint32_t channel) const;
 
   LightGroups groups_;
   FilmParts parts_;
@@ -94,6 +101,7 @@ class FilmLayout {
   uint32_t summed_groups_;
   uint32_t ungrouped_;  // The sums before those of the second group.
   uint32_t channel_count_;
+  bool has_cuts_;
 };
 
 }  // namespace ferry

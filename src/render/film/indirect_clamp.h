@@ -30,6 +30,11 @@ class IndirectClamp {
     return brightest <= limit_ ? light : light * (limit_ / brightest);
   }
 
+  // The same, for light that is to be divided. Neither it nor any part is dimmed again.
+  Rgb under_limit(Rgb light) const {
+    return max_component(light) <= limit_ ? light : dimmed(light) * (1 - 0x1p-20f);
+  }
+
   void add_light(const Contribution& light, Sum* sample) const;
   // Adds a complete sample to its pixel. If it is over the limit, all its sums are scaled alike.
   void add_sample(const Sum* sample, Sum* pixel) const;

@@ -119,6 +119,7 @@ struct PathRay {
   uint16_t collisions = 0;
   uint16_t crossings = 0;     // The collisions that it went straight through. They are no vertices.
   bool leaves_fibre = false;  // As in RayTraits.
+  bool is_past_cut = false;   // Only in a light cache's training: see shade/cuts.h.
   SolidStack solids;          // Those that it is inside.
   WalkState walk;
 

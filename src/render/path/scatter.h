@@ -30,6 +30,7 @@ struct Scatter {
   boost::container::static_vector<ShadowRay, 2> shadows;
   std::optional<PathRay> next;
   bool forks = false;  // Nothing else came of it: the ray is cast again, as two.
+  bool is_cut = false;  // It ended in the light cache. Only the fog may have cast rays.
 };
 
 }  // namespace ferry

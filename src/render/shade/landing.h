@@ -34,6 +34,7 @@ struct Landing {
     next.fibres = path->fibres + (kind == VertexKind::kFibre ? 1 : 0);
     next.collisions = path->collisions + (kind == VertexKind::kCollision ? 1 : 0);
     next.crossings = path->crossings;
+    next.is_past_cut = path->is_past_cut;
     return next;
   }
 

@@ -35,19 +35,22 @@ MediumScattering::MediumScattering(const Frame& frame, const Packet& packet, Mas
 }
 
 Mask MediumScattering::sample_lights(Texturing& texturing) const {
-  if (!any(shown_)) return false;
+  // What the fog sends along a ray that is yet to be cut is no part of a cell's light.
+  const Mask lanes =
+      frame_.shot.is_training ? shown_ && gather(packet_.paths, &PathRay::is_past_cut) : shown_;
+  if (!any(lanes)) return false;
   const std::array<Floats, 4> u = sampler_.draw(packet_.numbers(kMediumPlaceNumbers));
   const std::array<Floats, 4> v = sampler_.draw(packet_.numbers(kMediumLightNumbers));
   PerLane<LightSegment> segments;
   const Floats times = packet_.times_for_lights(frame_);
-  for (const int lane : shown_) {
+  for (const int lane : lanes) {
     segments[lane] = segment(lane);
     segments[lane].time = times[lane];
   }
   const PerLane<ChosenLight> chosen =
-      frame_.lights.choose(shown_, segments, unlinked_, {u[0], u[2]});
+      frame_.lights.choose(lanes, segments, unlinked_, {u[0], u[2]});
   PerLane<Point> points;
-  for (const int lane : shown_)
+  for (const int lane : lanes)
     points[lane] = choose_point(lane, segments[lane], chosen[lane], u[1][lane]);
 
   const Floats weight = gather(points, &Point::weight);

@@ -2,6 +2,7 @@
 
 #include "base/system/activity.h"
 #include "render/shade/collisions.h"
+#include "render/shade/cuts.h"
 #include "render/shade/motion_vectors.h"
 #include "render/shade/nested_glass.h"
 #include "render/shade/networks.h"
@@ -140,6 +141,7 @@ void Shader::shade(std::span<Landing> landings, KeptSurfaces* kept) {
     Packet packet(frame_, batch);
     through_media(packet, [&] { shade_sky(packet); });
   });
+  if (frame_.shot.is_training) std::ranges::for_each(landings, drop_light_before_cut);
 }
 
 Shader::Stage Shader::classify(Landing& landing, bool meets_a_light) const {
@@ -299,7 +301,8 @@ void Shader::shade_primitives(SurfaceHits& hits) {
           &surfaces);
   if (frame_.shot.aovs.has_motion()) add_motion_vectors(frame_, packet, primitives);
   if (kept_ == nullptr) return;
-  kept_->add(packet, packet.live && !glowing && !meeting_.met(),
+  const Mask cut = gather([&](int lane) { return packet.result(lane).is_cut; });
+  kept_->add(packet, packet.live && !glowing && !meeting_.met() && !cut,
              {point, surfaces_, surfaces.objects},
              frame_.objects.has_light_links() || frame_.has_unshaded_lights);
 }
@@ -376,6 +379,7 @@ void Shader::add_emission(const Packet& packet, int lane, Rgb light,
 // For a landing of a ray from the camera.
 void Shader::add_first_hit(Landing& landing, Vec3d in_scene, Rgb albedo, Vec3f normal,
                            NameKey object) const {
+  if (frame_.shot.is_training) return;
   const Vec3d position =
       frame_.scene->origin() + (frame_.has_fine_rays ? in_scene : to_double(to_float(in_scene)));
   landing.scatter.first_hit = {albedo, normal,
@@ -424,7 +428,12 @@ Words Shader::unlinked_from(const PerLane<NameKey>& objects) const {
 // Casts the shadow rays and the next rays from `surfaces_`. Returns the lanes that lacked a page.
 Mask Shader::bounce(const Packet& packet, Mask lanes, const SurfacePoints& point,
                     const PerLane<NameKey>& objects, Mask glowing, const Surfaces* hit) {
-  const Vertices vertices(frame_, packet, lanes, point, surfaces_, unlinked_from(objects),
+  const Words unlinked = unlinked_from(objects);
+  const Cuts cuts(frame_, packet);
+  const Mask cut = frame_.has_cuts ? cuts.at_surfaces(lanes, point, surfaces_, unlinked) : false;
+  if (!frame_.shot.is_training) lanes = lanes && !cut;
+  if (!any(lanes)) return false;
+  const Vertices vertices(frame_, packet, lanes, point, surfaces_, unlinked,
                           unblocked_by(frame_, objects));
   const Mask lacking = vertices.sample_lights(texturing_);
   if (!samples_bsdfs_) return lacking;
@@ -432,6 +441,7 @@ Mask Shader::bounce(const Packet& packet, Mask lanes, const SurfacePoints& point
     FERRY_ASSERT(hit != nullptr);
     Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, *hit});
   }
+  cuts.go_past(cut && lanes);
   return lacking;
 }
 

@@ -51,7 +51,8 @@ Shot bare_shot(const Shot& shot) {
   bare.objects.clear();
   bare.lights.clear();
   bare.idle_lights.clear();
-  if (!shot.aovs.has_layers_for_groups()) return bare;
+  // The film of a light cache's training also parts the groups that only expressions tell apart.
+  if (!shot.aovs.has_layers_for_groups() && shot.light_cache == LightCacheMode::kOff) return bare;
   const LightGroups groups(shot);
   for (size_t group = 1; group < groups.names().size(); ++group)
     bare.lights.push_back({.source = PointLight{}, .group = groups.names()[group]});

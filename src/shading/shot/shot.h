@@ -36,7 +36,11 @@ inline constexpr size_t kMaxMaterialOverrides = 8192;
 inline constexpr double kShutterOfVectors = 0.5;
 inline constexpr double kSameShutter = 1 + 1e-6;  // One is longer than another by more than this.
 
+inline constexpr uint32_t kLeastTrainingPaths = 256;
+inline constexpr uint32_t kMaxTrainingPaths = 1 << 24;
+
 enum class UpAxis { kY, kZ };
+enum class LightCacheMode { kOff, kOn, kDeep };
 
 struct Shot {
   CameraSettings camera;
@@ -57,6 +61,12 @@ struct Shot {
   // of samples. See journal/fireflies.md.
   double clamp = 0;         // The most that one sample's indirect light may add. Zero is no limit.
   bool regularize = false;  // Surfaces are rougher to a path that has been diffused.
+  // A light cache ends most paths at their second surface, and `kDeep` also within fur and volumes.
+  // It makes an interior clean about ten times sooner, and is off because it biases the image. Turn
+  // it on where most of the light has bounced. See journal/light-cache.md and light_cache_shot.h.
+  LightCacheMode light_cache = LightCacheMode::kOff;
+  std::optional<uint32_t> light_cache_paths;  // That train it. By default the resolution says.
+  bool is_training = false;                   // It is a `training_shot`. No text has this.
   std::optional<PixelRect> crop;
   Aovs aovs;
   std::vector<MaterialOverride> materials;

@@ -5,6 +5,7 @@
 #include "shading/lights/light_groups.h"
 #include "shading/lights/link_sets.h"
 #include "shading/paths/path_automaton.h"
+#include "shading/shot/light_cache_shot.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_reader.h"
@@ -210,6 +211,8 @@ void check_relations(const Shot& shot, const Place& place) {
   }
   if (shot.shutter_range[0] > shot.shutter_range[1])
     (place / "shutter_range").fail("must not end before it begins");
+  if (shot.light_cache == LightCacheMode::kDeep)
+    (place / "light_cache").fail("\"deep\" is not supported yet; use \"on\"");
   check_counts(shot.lights, place / "lights");
   if (shot.emitters.size() > kMaxEmitterSettings)
     (place / "emitters").fail("there may be at most {}", kMaxEmitterSettings);
@@ -299,6 +302,7 @@ void check_layers(const Shot& shot, const std::string& source) {
   if (const size_t most = LightGroups::most_in(shot); groups.names().size() > most)
     (place / "lights").fail("there may be at most {} groups beside the default", most - 1);
   (place / "aovs").blame([&] { return PathAutomaton(path_layers_of(shot.aovs, groups.names())); });
+  (place / "aovs").blame([&] { check_layers_for_light_cache(shot); });
 }
 
 }  // namespace ferry

@@ -16,6 +16,11 @@ inline Names names_of(ColorSpace) {
   return kNames;
 }
 
+inline Names names_of(LightCacheMode) {
+  static constexpr std::string_view kNames[] = {"off", "on", "deep"};
+  return kNames;
+}
+
 inline Names names_of(UpAxis) {
   static constexpr std::string_view kNames[] = {"y", "z"};
   return kNames;
@@ -44,6 +49,9 @@ void describe(Is<Shot> auto& shot, auto& field) {
   field("seed", shot.seed, {0, 0x1p64});
   field("clamp", shot.clamp, kBrightness);
   field("regularize", shot.regularize, {});
+  unless_usual(field, "light_cache", shot.light_cache, LightCacheMode::kOff);
+  unless_usual(field, "light_cache_paths", shot.light_cache_paths, {},
+               {kLeastTrainingPaths, kMaxTrainingPaths});
   field("nested_glass", shot.nested_glass, {});
   field("crop", shot.crop, {0, kMaxResolution});
   field("overscan", shot.overscan, {0, kMaxOverscan});

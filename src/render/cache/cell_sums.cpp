@@ -1,0 +1,109 @@
+#include "render/cache/cell_sums.h"
+
+#include <algorithm>
+
+namespace ferry {
+namespace {
+
+// Far beyond the sum of all paths at the film's limit, and far from overflowing.
+constexpr Sum kLargestCellSum = Sum{1} << 120;
+
+// Rounds to the nearest number that has 12 significant bits.
+Sum leading_bits(Sum sum) {
+  if (sum <= 0) return 0;
+  const auto high = static_cast<uint64_t>(sum >> 64);
+  const auto width = static_cast<int>(high != 0 ? 64 + std::bit_width(high)
+                                                : std::bit_width(static_cast<uint64_t>(sum)));
+  const int dropped = width - 12;
+  return dropped <= 0 ? sum : ((sum >> (dropped - 1)) + 1) >> 1 << dropped;
+}
+
+void accumulate(std::span<const Sum> more, Sum* totals) {
+  for (const Sum sum : more) {
+    if (sum < 0 || sum > kLargestCellSum - *totals)
+      throw BadInput("a cell of the light cache has a sum that is out of range");
+    *totals++ += sum;
+  }
+}
+
+}  // namespace
+
+CellLayout::CellLayout(const Shot& training)
+    : film_(training), slots_(film_.summed_groups() + film_.sums_of_paths() / 3) {
+  FERRY_ASSERT(training.is_training && slots_ <= kMostSlots);
+  if (slots_ == 1) slots_ = 0;
+}
+
+void CellLayout::for_each_record(const TileSums& tile, const Visit& visit) const {
+  FERRY_ASSERT(tile.channel_count() == film_.channel_count());
+  std::array<Sum, kSlots + 3 * kMostSlots> sums{1};
+  for (size_t first = 0; first < tile.sums().size(); first += tile.channel_count()) {
+    const Sum* pixel = &tile.sums()[first];
+    const Sum* cut = pixel + FilmLayout::kFirstOfCut;
+    if (cut[0] == 0) continue;
+    for (uint32_t channel = 0; channel < 3; ++channel) {
+      sums[kWeight + channel] = leading_bits(cut[1 + channel]);
+      sums[kLight + channel] = leading_bits(film_.beauty(pixel, channel));
+      const Sum glow = slots_ > groups() ? pixel[film_.first_of_paths() + channel] : 0;
+      for (uint32_t slot = 0; slot < slots_; ++slot) {
+        const Sum light =
+            slot == groups() ? glow : pixel[film_.first_of(static_cast<LightGroup>(slot)) + channel];
+        sums[kSlots + 3 * slot + channel] = leading_bits(slot == 0 ? light - glow : light);
+      }
+    }
+    visit(Cell(static_cast<uint64_t>(cut[0])), {sums.data(), sums_per_cell()});
+  }
+}
+
+void CellSums::add(Cell cell, std::span<const Sum> sums) {
+  FERRY_ASSERT(sums.size() == stride_);
+  const auto in_order = std::span(keys_).first(compacted_);
+  const size_t row = std::ranges::lower_bound(in_order, cell.key()) - in_order.begin();
+  if (row < compacted_ && keys_[row] == cell.key()) return accumulate(sums, &sums_[row * stride_]);
+  if (row == keys_.size()) ++compacted_;
+  keys_.push_back(cell.key());
+  sums_.resize(sums_.size() + stride_);
+  accumulate(sums, &sums_[sums_.size() - stride_]);
+  if (keys_.size() >= max(kLeastToCompact, compacted_ * 3 / 2)) compact();
+}
+
+void CellSums::add(const CellSums& other) {
+  for (size_t row = 0; row < other.size(); ++row) add(other.cell(row), other.sums(row));
+}
+
+void CellSums::compact() {
+  if (compacted_ == size()) return;
+  std::vector<std::pair<uint64_t, size_t>> order(size());
+  for (size_t row = 0; row < size(); ++row) order[row] = {keys_[row], row};
+  const auto first_new = order.begin() + static_cast<ptrdiff_t>(compacted_);
+  std::sort(first_new, order.end());
+  std::inplace_merge(order.begin(), first_new, order.end());
+  std::vector<Sum> merged;
+  merged.reserve(sums_.size());
+  keys_.clear();
+  for (const auto& [key, row] : order) {
+    if (keys_.empty() || keys_.back() != key) {
+      keys_.push_back(key);
+      merged.resize(merged.size() + stride_);
+    }
+    accumulate(sums(row), &merged[merged.size() - stride_]);
+  }
+  sums_ = std::move(merged);
+  compacted_ = size();
+}
+
+std::optional<uint32_t> CellSums::keep_lowest(size_t cells) {
+  compact();
+  if (size() <= cells) return std::nullopt;
+  const auto place_of = [](uint64_t key) { return Cell(key).place(); };
+  auto end = std::ranges::lower_bound(keys_, cell(cells).place(), {}, place_of);
+  if (end == keys_.begin()) end = std::ranges::upper_bound(keys_, cell(0).place(), {}, place_of);
+  if (end == keys_.end()) return std::nullopt;
+  const uint32_t dropped = place_of(*end);
+  keys_.erase(end, keys_.end());
+  sums_.resize(size() * stride_);
+  compacted_ = size();
+  return dropped;
+}
+
+}  // namespace ferry

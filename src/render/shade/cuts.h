@@ -1,0 +1,41 @@
+#pragma once
+
+#include "render/shade/packet.h"
+
+// A path's *cut* is the vertex at which it ends in the light cache, and takes the light of its cell
+// in place of a shadow ray and a next ray. A path of the training goes on from its first cut, and its
+// pixel gets the cell, the path's weight there, and just the light that it finds beyond. See
+// journal/light-cache.md.
+namespace ferry {
+
+class Cuts {
+ public:
+  Cuts(const Frame& frame, const Packet& packet) : frame_(frame), packet_(packet) {}
+
+  // For lanes that are about to scatter. Returns those that are cut. `unlinked` is as for Vertices.
+  Mask at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSurfaces& surfaces,
+                   Words unlinked) const;
+
+  // For the training: says of the next rays of those lanes that they are past the cut.
+  void go_past(Mask lanes) const;
+
+ private:
+  // Where each lane would be cut.
+  struct Site {
+    Cell cell{0};
+    int ranks = 0;  // So many are small enough for it.
+  };
+
+  Site far_site(int lane, Vec3d position, Cell::Kind kind, Vec3f facing, uint32_t unlinked) const;
+  Mask cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) const;
+  std::optional<LightCache::Entry> look_up(const Site& site) const;
+  void add_light(int lane, Rgb weight, const LightCache::Entry& entry) const;
+
+  const Frame& frame_;
+  const Packet& packet_;
+};
+
+// For the training: drops the light and the shadow rays of a shaded landing before the cut.
+void drop_light_before_cut(Landing& landing);
+
+}  // namespace ferry
