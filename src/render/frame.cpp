@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "render/cache/light_cache.h"
 #include "render/shade/light_grid.h"
 #include "render/shot_names.h"
 #include "scene/image_blob.h"
@@ -51,14 +52,14 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           {grid, scene->light_anchors(), shot.camera.position}, scene->light_motions(),
           baked_glows(shot, scene->names().objects)) {
   check_material_names(shot, scene->names().materials);
-  if (shot.is_training) cells = {shot, scene->origin()};
-  if (uses_light_cache(shot)) {
-    if (!table) throw BadInput("the shot's light cache has not been trained");
-    const Shot training = training_shot(bare_shot(shot));
-    cells = {training, scene->origin()};
-    if (light_cache.emplace(training, std::move(table)).empty()) light_cache.reset();
-  }
-  has_cuts = shot.is_training || light_cache;
+  if (shot.is_training) cells = std::make_shared<const CellGrid>(shot, scene->origin());
+  if (!uses_light_cache(shot)) return;
+  if (!table) throw BadInput("the shot's light cache has not been trained");
+  const Shot training = training_shot(bare_shot(shot));
+  const auto cache = std::make_shared<const LightCache>(training, std::move(table));
+  if (cache->empty()) return;
+  light_cache = cache;
+  cells = std::make_shared<const CellGrid>(training, scene->origin());
 }
 
 std::vector<BlobId> shot_blobs(const Shot& shot) {

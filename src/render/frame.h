@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "base/sampling/sampler.h"
-#include "render/cache/light_cache.h"
 #include "render/film/film.h"
 #include "render/film/indirect_clamp.h"
 #include "render/path/credit.h"
@@ -16,6 +15,9 @@
 #include "shading/material/material_overrides.h"
 
 namespace ferry {
+
+class CellGrid;
+class LightCache;
 
 // A scene and a shot, made ready to trace. It holds no geometry and no texture, so every worker has
 // one. It never changes, and all threads share it.
@@ -92,9 +94,8 @@ struct Frame {
   Lights lights;
   Media media{shot, *scene, materials, objects};
   Credit credit{shot};
-  std::optional<LightCache> light_cache;  // Unless no path would end in it.
-  CellGrid cells;                         // Of that, or of the cache that this frame trains.
-  bool has_cuts = false;                  // There is either.
+  std::shared_ptr<const LightCache> light_cache;  // Null if no path would end in it.
+  std::shared_ptr<const CellGrid> cells;  // Of that, or of the cache that this frame trains.
   bool has_fine_rays = grid.is_wide();
   bool has_media = media.dim();
   bool nests_glass = shot.nested_glass.value_or(scene->nests_glass());

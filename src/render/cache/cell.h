@@ -8,7 +8,7 @@ namespace ferry {
 // Names a cell of the light cache: a cube of space, and one kind of thing in it. Cubes of the finest
 // *rank* lie in *blocks* of 8 x 8 x 8, and each higher rank has cubes twice as wide. A key begins
 // with a hash of its block, so a range of keys has whole blocks, and a fair share of all.
-class Cell {
+class CacheCell {
  public:
   static constexpr int kRanks = 4;
 
@@ -18,9 +18,9 @@ class Cell {
     kDeep,    // The inside of fur or of a volume. It faces along the ray.
   };
 
-  explicit Cell(uint64_t key) : key_(key) {}
+  explicit CacheCell(uint64_t key) : key_(key) {}
   // `cube` counts cubes of the finest rank, whose side is named by `scale`.
-  Cell(uint32_t scale, std::array<int64_t, 3> cube, Kind kind, Vec3f facing, uint32_t link_class) {
+  CacheCell(uint32_t scale, std::array<int64_t, 3> cube, Kind kind, Vec3f facing, uint32_t link_class) {
     const auto side = [](float x) -> uint64_t { return x > 0.45f ? 1 : x < -0.45f ? 2 : 0; };
     const auto part = [&](int axis, uint64_t odd) {
       return static_cast<uint64_t>(cube[axis] >> 3) * odd;
@@ -46,9 +46,9 @@ class Cell {
   int offset(int axis) const { return static_cast<int>(key_ >> (kCube + 3 * axis) & 7); }
 
   // The cell of that rank which contains it.
-  Cell at_rank(int rank) const {
+  CacheCell at_rank(int rank) const {
     const uint64_t finer = ((uint64_t{1} << rank) - 1) * 0b001'001'001 << kCube;
-    return Cell((key_ & ~finer & ~(uint64_t{3} << kRank)) | static_cast<uint64_t>(rank) << kRank);
+    return CacheCell((key_ & ~finer & ~(uint64_t{3} << kRank)) | static_cast<uint64_t>(rank) << kRank);
   }
 
  private:
@@ -74,7 +74,7 @@ class CellGrid {
     const float side = max(to_float(length(position - camera_)) * per_distance_, least_side_);
     return float_of_bits(bits_of(side) >> 23 << 23);
   }
-  Cell cell_at(Vec3d position, float side, Cell::Kind kind, Vec3f facing,
+  CacheCell cell_at(Vec3d position, float side, CacheCell::Kind kind, Vec3f facing,
                uint32_t link_class) const {
     // Floors and walls tend to lie at round coordinates, where no face of a cube should be.
     constexpr double kOffset = 0.37;

@@ -51,11 +51,11 @@ void CellLayout::for_each_record(const TileSums& tile, const Visit& visit) const
         sums[kSlots + 3 * slot + channel] = leading_bits(slot == 0 ? light - glow : light);
       }
     }
-    visit(Cell(static_cast<uint64_t>(cut[0])), {sums.data(), sums_per_cell()});
+    visit(CacheCell(static_cast<uint64_t>(cut[0])), {sums.data(), sums_per_cell()});
   }
 }
 
-void CellSums::add(Cell cell, std::span<const Sum> sums) {
+void CellSums::add(CacheCell cell, std::span<const Sum> sums) {
   FERRY_ASSERT(sums.size() == stride_);
   const auto in_order = std::span(keys_).first(compacted_);
   const size_t row = std::ranges::lower_bound(in_order, cell.key()) - in_order.begin();
@@ -95,7 +95,7 @@ void CellSums::compact() {
 std::optional<uint32_t> CellSums::keep_lowest(size_t cells) {
   compact();
   if (size() <= cells) return std::nullopt;
-  const auto place_of = [](uint64_t key) { return Cell(key).place(); };
+  const auto place_of = [](uint64_t key) { return CacheCell(key).place(); };
   auto end = std::ranges::lower_bound(keys_, cell(cells).place(), {}, place_of);
   if (end == keys_.begin()) end = std::ranges::upper_bound(keys_, cell(0).place(), {}, place_of);
   if (end == keys_.end()) return std::nullopt;

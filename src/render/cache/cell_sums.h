@@ -25,7 +25,7 @@ class CellLayout {
 
   // Calls `visit` for each path of a finished tile that was cut. The sums keep only their leading
   // bits, so that they are short on the wire.
-  using Visit = std::function<void(Cell, std::span<const Sum>)>;
+  using Visit = std::function<void(CacheCell, std::span<const Sum>)>;
   void for_each_record(const TileSums& tile, const Visit& visit) const;
 
  private:
@@ -40,7 +40,7 @@ class CellSums {
   explicit CellSums(uint32_t sums_per_cell) : stride_(sums_per_cell) {}
 
   // Throws BadInput if a sum is negative, or more than any training could give.
-  void add(Cell cell, std::span<const Sum> sums);
+  void add(CacheCell cell, std::span<const Sum> sums);
   void add(const CellSums& other);
 
   // Gives each cell one row, in the order of the keys. Until then a cell may have several, but the
@@ -52,7 +52,7 @@ class CellSums {
 
   uint32_t sums_per_cell() const { return stride_; }
   size_t size() const { return keys_.size(); }
-  Cell cell(size_t row) const { return Cell(keys_[row]); }
+  CacheCell cell(size_t row) const { return CacheCell(keys_[row]); }
   std::span<const Sum> sums(size_t row) const { return {&sums_[row * stride_], stride_}; }
   size_t bytes_per_row() const { return sizeof(uint64_t) + stride_ * sizeof(Sum); }
   size_t bytes() const { return allocated_bytes(keys_, sums_); }

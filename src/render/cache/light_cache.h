@@ -45,8 +45,8 @@ class LightCache {
   uint32_t groups() const { return groups_; }
   uint32_t slots() const { return header_.slots; }
 
-  void prefetch(Cell cell) const { __builtin_prefetch(start_of(home_of(scramble(cell.key())))); }
-  std::optional<Entry> find(Cell cell) const {
+  void prefetch(CacheCell cell) const { __builtin_prefetch(start_of(home_of(scramble(cell.key())))); }
+  std::optional<Entry> find(CacheCell cell) const {
     const uint64_t hash = scramble(cell.key());
     const size_t home = home_of(hash);
     for (size_t place = home; place < home + kMostProbes; ++place) {

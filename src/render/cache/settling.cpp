@@ -18,8 +18,8 @@ class Faces {
  public:
   explicit Faces(const CellSums& block) {
     for (size_t row = 0; row < block.size(); ++row) {
-      const Cell cell = block.cell(row);
-      if (cell.kind() != Cell::Kind::kMatte) continue;
+      const CacheCell cell = block.cell(row);
+      if (cell.kind() != CacheCell::Kind::kMatte) continue;
       faces_.push_back({{cell.offset(0), cell.offset(1), cell.offset(2)},
                         cell.facing(),
                         total_of(block.sums(row), CellLayout::kWeight),
@@ -30,11 +30,11 @@ class Faces {
   // Whether the cell's cube has two faces that lie back to back, of which one is far the brighter,
   // and the cell is neither. A floor may lie at the very top of its cube, so the space just in front
   // of a surface counts too.
-  bool have_a_wall_through(Cell cell) const {
+  bool have_a_wall_through(CacheCell cell) const {
     std::array<int, 3> first;
     std::array<int, 3> end;
     for (int axis = 0; axis < 3; ++axis) {
-      const uint32_t side = cell.kind() == Cell::Kind::kMatte ? cell.facing() >> 2 * axis & 3 : 0;
+      const uint32_t side = cell.kind() == CacheCell::Kind::kMatte ? cell.facing() >> 2 * axis & 3 : 0;
       first[axis] = cell.offset(axis) - (side == 2 ? 1 : 0);
       end[axis] = cell.offset(axis) + (1 << cell.rank()) + (side == 1 ? 1 : 0);
     }
@@ -47,9 +47,9 @@ class Faces {
       light[face.facing] += face.light;
     }
     for (uint32_t bright = 0; bright < weight.size(); ++bright) {
-      const uint32_t dark = Cell::opposite(bright);
+      const uint32_t dark = CacheCell::opposite(bright);
       const bool is_own = cell.facing() == bright || cell.facing() == dark;
-      if (is_own && cell.kind() == Cell::Kind::kMatte) continue;
+      if (is_own && cell.kind() == CacheCell::Kind::kMatte) continue;
       if (light[bright] * weight[dark] > kContrastOfAWall * light[dark] * weight[bright]) return true;
     }
     return false;
@@ -69,13 +69,13 @@ class Faces {
 void settle_block(CellSums cells, CellSums& settled) {
   const Faces faces(cells);
   std::vector<Sum> barred(cells.sums_per_cell());
-  for (int rank = 0; rank < Cell::kRanks; ++rank) {
+  for (int rank = 0; rank < CacheCell::kRanks; ++rank) {
     CellSums left(cells.sums_per_cell());
     for (size_t row = 0; row < cells.size(); ++row) {
-      const Cell cell = cells.cell(row);
+      const CacheCell cell = cells.cell(row);
       const std::span<const Sum> sums = cells.sums(row);
       if (sums[CellLayout::kCount] < kLeastPaths) {
-        if (rank + 1 < Cell::kRanks) left.add(cell.at_rank(rank + 1), sums);
+        if (rank + 1 < CacheCell::kRanks) left.add(cell.at_rank(rank + 1), sums);
       } else if (faces.have_a_wall_through(cell)) {
         barred[CellLayout::kCount] = sums[CellLayout::kCount];
         settled.add(cell, barred);

@@ -25,7 +25,7 @@ struct Shard {
         limit(end),
         cells(sums_per_cell) {}
 
-  void add(Cell cell, std::span<const Sum> sums, size_t most_rows) {
+  void add(CacheCell cell, std::span<const Sum> sums, size_t most_rows) {
     const std::lock_guard lock(mutex);
     if (cell.place() < first || cell.place() >= end) return;
     cells.add(cell, sums);
@@ -65,7 +65,7 @@ Bytes train_light_cache(const Shot& training, uint64_t memory, const TrainingTra
         [&](uint32_t) {
           TileSums tile(tiles.rect(next_tile++), film);
           trace(tile);
-          layout.for_each_record(tile, [&](Cell cell, std::span<const Sum> sums) {
+          layout.for_each_record(tile, [&](CacheCell cell, std::span<const Sum> sums) {
             shards[cell.place() >> (32 - kShardBits)].add(cell, sums, most_rows);
           });
         },

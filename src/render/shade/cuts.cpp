@@ -47,20 +47,20 @@ Mask Cuts::at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSur
   PerLane<Site> sites;
   for (const int lane : lanes) {
     sites[lane] = far_site(lane, in_lane(point.position, lane),
-                           glossy[lane] ? Cell::Kind::kGlossy : Cell::Kind::kMatte,
+                           glossy[lane] ? CacheCell::Kind::kGlossy : CacheCell::Kind::kMatte,
                            in_lane(facing, lane), unlinked[lane]);
   }
   return cut(lanes, sites, color + WideRgb::gray(kLeastColor));
 }
 
 // A ray that is shorter than a cell would show the cell's edges, and so goes on.
-Cuts::Site Cuts::far_site(int lane, Vec3d position, Cell::Kind kind, Vec3f facing,
+Cuts::Site Cuts::far_site(int lane, Vec3d position, CacheCell::Kind kind, Vec3f facing,
                           uint32_t unlinked) const {
-  const float side = frame_.cells.side_at(position);
+  const float side = frame_.cells->side_at(position);
   const float cells = packet_.distance[lane] / side;
   if (!(cells > 1)) return {};
-  return {frame_.cells.cell_at(position, side, kind, facing, unlinked),
-          min(static_cast<int>(bits_of(cells) >> 23) - 126, Cell::kRanks)};
+  return {frame_.cells->cell_at(position, side, kind, facing, unlinked),
+          min(static_cast<int>(bits_of(cells) >> 23) - 126, CacheCell::kRanks)};
 }
 
 Mask Cuts::cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) const {

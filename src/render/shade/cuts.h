@@ -1,5 +1,6 @@
 #pragma once
 
+#include "render/cache/light_cache.h"
 #include "render/shade/packet.h"
 
 // A path's *cut* is the vertex at which it ends in the light cache, and takes the light of its cell
@@ -22,11 +23,11 @@ class Cuts {
  private:
   // Where each lane would be cut.
   struct Site {
-    Cell cell{0};
+    CacheCell cell{0};
     int ranks = 0;  // So many are small enough for it.
   };
 
-  Site far_site(int lane, Vec3d position, Cell::Kind kind, Vec3f facing, uint32_t unlinked) const;
+  Site far_site(int lane, Vec3d position, CacheCell::Kind kind, Vec3f facing, uint32_t unlinked) const;
   Mask cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) const;
   std::optional<LightCache::Entry> look_up(const Site& site) const;
   void add_light(int lane, Rgb weight, const LightCache::Entry& entry) const;

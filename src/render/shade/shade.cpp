@@ -430,7 +430,7 @@ Mask Shader::bounce(const Packet& packet, Mask lanes, const SurfacePoints& point
                     const PerLane<NameKey>& objects, Mask glowing, const Surfaces* hit) {
   const Words unlinked = unlinked_from(objects);
   const Cuts cuts(frame_, packet);
-  const Mask cut = frame_.has_cuts ? cuts.at_surfaces(lanes, point, surfaces_, unlinked) : false;
+  const Mask cut = frame_.cells ? cuts.at_surfaces(lanes, point, surfaces_, unlinked) : false;
   if (!frame_.shot.is_training) lanes = lanes && !cut;
   if (!any(lanes)) return false;
   const Vertices vertices(frame_, packet, lanes, point, surfaces_, unlinked,

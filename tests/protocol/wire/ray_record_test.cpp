@@ -30,6 +30,7 @@ T with_random_fields(uint64_t seed) {
     record.lobe = Sight::kMedium;
     record.counted_lights.were_sampled = record.retrace.label.is_indirect = true;
     record.retrace.label.has_small_credit = true;
+    record.is_past_cut = true;
     record.walk.step = WalkState::kMostSteps;
     record.walk.length = 0.123f;
     record.fibres = record.collisions = record.crossings = 0x3ff;
@@ -50,12 +51,6 @@ void expect_same_fields([[maybe_unused]] T read, [[maybe_unused]] T written) {
 #if __has_builtin(__builtin_clear_padding)
   __builtin_clear_padding(&read);
   __builtin_clear_padding(&written);
-  if constexpr (std::is_same_v<T, PathRay>) {
-    // gcc 12 misses the byte of padding that comes just before a long array.
-    constexpr size_t kMissed = offsetof(PathRay, solids) - 1;
-    static_assert(kMissed == offsetof(PathRay, leaves_fibre) + 1);
-    for (PathRay* path : {&read, &written}) reinterpret_cast<uint8_t*>(path)[kMissed] = 0;
-  }
   EXPECT_EQ(bits_of(read), bits_of(written));
 #endif
 }
