@@ -19,3 +19,6 @@ target_link_libraries(hop_replay PRIVATE ${libraries})
 
 add_executable(merge_gain merge_gain.cpp)
 target_link_libraries(merge_gain PRIVATE ${libraries})
+
+add_executable(trace_patches trace_patches.cpp)
+target_link_libraries(trace_patches PRIVATE ferry_client nlohmann_json::nlohmann_json TBB::tbb)
