@@ -16,13 +16,19 @@
 
 namespace ferry {
 
+class CellGrid;
+class LightCache;
+
 // A scene and a shot, made ready to trace. It holds no geometry and no texture, so every worker has
 // one. It never changes, and all threads share it.
 struct Frame {
   // Gives an image blob that the shot names.
   using BlobLoader = std::function<Bytes(const BlobId&)>;
 
-  Frame(std::shared_ptr<const SceneIndex> scene, Shot shot, const BlobLoader& load_blob);
+  // `table` is that of the light cache. Throws BadInput if the shot uses one, and it is missing or
+  // malformed.
+  Frame(std::shared_ptr<const SceneIndex> scene, Shot shot, const BlobLoader& load_blob,
+        std::shared_ptr<const Bytes> table = nullptr);
 
   // The pixel that a sampler is made for. It is counted from the frame's corner, and wraps round in
   // the overscan, so that a pixel has the same samples with any overscan.
@@ -88,6 +94,8 @@ struct Frame {
   Lights lights;
   Media media{shot, *scene, materials, objects};
   Credit credit{shot};
+  std::shared_ptr<const LightCache> light_cache;  // Null if no path would end in it.
+  std::shared_ptr<const CellGrid> cells;  // Of that, or of the cache that this frame trains.
   bool has_fine_rays = grid.is_wide();
   bool has_media = media.dim();
   bool nests_glass = shot.nested_glass.value_or(scene->nests_glass());
