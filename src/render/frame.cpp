@@ -31,14 +31,12 @@ TexelImage within_gamut(TexelImage image, const Shot& shot) {
 
 }  // namespace
 
-Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobLoader& load_blob,
-             std::shared_ptr<const Bytes> table)
+FrameCore::FrameCore(std::shared_ptr<const SceneIndex> index, const Shot& shot,
+                     const BlobLoader& load_blob)
     : scene(std::move(index)),
-      shot(std::move(settings)),
       grid(scene->grid().is_wide() ? scene->grid() : grid_for_lights(shot, scene->origin())),
-      film(shot),
-      camera(shot, scene->origin(), grid.is_wide()),
-      materials(shot.materials, colors),
+      groups(shot),
+      materials(shot.materials, ColorConversion(shot)),
       objects(shot, scene->names().objects, materials),
       lights(
           shot.lights, scene->lights(), scene->origin(),
@@ -52,6 +50,22 @@ Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobL
           {grid, scene->light_anchors(), shot.camera.position}, scene->light_motions(),
           baked_glows(shot, scene->names().objects)) {
   check_material_names(shot, scene->names().materials);
+}
+
+Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobLoader& load_blob,
+             std::shared_ptr<const Bytes> table)
+    : Frame{std::make_shared<const FrameCore>(std::move(index), settings, load_blob),
+            std::move(settings), std::move(table)} {}  // The braces keep these in order.
+
+Frame::Frame(std::shared_ptr<const FrameCore> shared, Shot settings,
+             std::shared_ptr<const Bytes> table)
+    : core(std::move(shared)),
+      shot(std::move(settings)),
+      film(shot),
+      camera(shot, scene->origin(), grid.is_wide()) {
+  // A film that tells no groups apart takes the light of any.
+  FERRY_ASSERT(film.groups().names() == core->groups.names() ||
+               (film.summed_groups() == 1 && !film.paths()));
   if (shot.is_training) cells = std::make_shared<const CellGrid>(shot, scene->origin());
   if (!uses_light_cache(shot)) return;
   if (!table) throw BadInput("the shot's light cache has not been trained");

@@ -19,15 +19,33 @@ namespace ferry {
 class CellGrid;
 class LightCache;
 
+// The parts of a Frame that take long to build. They do not depend on the shot's size, samples,
+// seed or light cache, so a job's pilot, its training and its frame can share them.
+struct FrameCore {
+  // Gives an image blob that the shot names.
+  using BlobLoader = std::function<Bytes(const BlobId&)>;
+
+  FrameCore(std::shared_ptr<const SceneIndex> scene, const Shot& shot, const BlobLoader& load_blob);
+
+  std::shared_ptr<const SceneIndex> scene;
+  AnchorGrid grid;     // The scene's, unless only the shot's lights need one.
+  LightGroups groups;  // By which the lights are numbered.
+  MaterialOverrides materials;
+  ObjectRules objects;
+  Lights lights;
+};
+
 // A scene and a shot, made ready to trace. It holds no geometry and no texture, so every worker has
 // one. It never changes, and all threads share it.
 struct Frame {
-  // Gives an image blob that the shot names.
-  using BlobLoader = std::function<Bytes(const BlobId&)>;
+  using BlobLoader = FrameCore::BlobLoader;
 
   // `table` is that of the light cache. Throws BadInput if the shot uses one, and it is missing or
   // malformed.
   Frame(std::shared_ptr<const SceneIndex> scene, Shot shot, const BlobLoader& load_blob,
+        std::shared_ptr<const Bytes> table = nullptr);
+  // `shot` is the one that the core was made for, or else that one's pilot or training.
+  Frame(std::shared_ptr<const FrameCore> core, Shot shot,
         std::shared_ptr<const Bytes> table = nullptr);
 
   // The pixel that a sampler is made for. It is counted from the frame's corner, and wraps round in
@@ -82,16 +100,17 @@ struct Frame {
     return shot.filter.radius < 1.0 / 16 ? (scramble(shot.seed) + sample) & 0x7fff : 0;
   }
 
-  std::shared_ptr<const SceneIndex> scene;
+  std::shared_ptr<const FrameCore> core;
+  std::shared_ptr<const SceneIndex> scene = core->scene;
   Shot shot;
-  AnchorGrid grid;  // The scene's, unless only the shot's lights need one.
+  AnchorGrid grid = core->grid;
   FilmLayout film;
   IndirectClamp clamp{shot};
   ColorConversion colors{shot};
   Camera camera;
-  MaterialOverrides materials;
-  ObjectRules objects;
-  Lights lights;
+  const MaterialOverrides& materials = core->materials;
+  const ObjectRules& objects = core->objects;
+  const Lights& lights = core->lights;
   Media media{shot, *scene, materials, objects};
   Credit credit{shot};
   std::shared_ptr<const LightCache> light_cache;  // Null if no path would end in it.

@@ -37,7 +37,7 @@ struct Judge {
 };
 
 bool has_group(const LightLabel& label, const Frame& frame) {
-  return label.group < frame.film.groups().names().size();
+  return label.group < frame.core->groups.names().size();
 }
 
 bool is_within_depth(const PathRay& path, const Frame& frame) {
