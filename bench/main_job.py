@@ -22,6 +22,8 @@ NEW_SEED = "new lights, new seed"
 DRAFT_INTERVAL_S = 3
 # The column's title, the figure of a frame, and its format.
 COLUMNS = (
+    ("Picture", lambda frame: frame.get("first_picture_s", frame["first_preview_s"]), ".1f"),
+    ("Light cache", lambda frame: frame.get("light_cache_s", 0), ".1f"),
     ("Preview", lambda frame: frame["first_preview_s"], ".1f"),
     ("Client adds", lambda frame: frame["wall_s"] - frame["done_s"], ".2f"),
     ("CPU us/path", lambda frame: 1e6 * frame["cpu_s"] / frame["paths"], ".1f"),
@@ -132,6 +134,13 @@ class MainJob:
         for _ in range(self.options.repeats):
             self.render(f"market, {self.options.spp or self.spp} samples", self.new_shot("market"))
 
+    def step_cached(self):
+        """The light cache is biased, so these rows never stand for a plain frame's time."""
+        for samples in self.options.cached_spp * self.options.repeats:
+            size = (self.resolution, samples)
+            row = f"market with a light cache, {samples} samples"
+            self.render(row, self.new_shot("market"), size=size, more=["--light-cache", "on"])
+
     def step_working(self):
         """A working frame has a sixteenth of a final's paths."""
         width, height = map(int, self.resolution.split("x"))
@@ -209,6 +218,7 @@ def main():
     add("--repeats", type=int, default=3)
     add("--shots", nargs="+", default=PRODUCTION_SHOTS, help="for the steps `working` and `finals`")
     add("--spp", type=int, help="in place of the size's own")
+    add("--cached-spp", nargs="+", type=int, default=[8, 16], help="for the step `cached`")
     add("--label", default="fault", help="what the report calls the frame of the step `fault`")
     add("--crops", type=int, default=4, help="for the step `verify` to check in each frame")
     add("--timeout", type=float, default=600, help="seconds for any one command")

@@ -29,7 +29,8 @@ _GRACE = 28  # How much longer than its patience a change is waited for, to lear
 _RETRY_SECONDS = 0.25
 _POLL_SECONDS = 0.5
 _API_VERSION = "2"
-_SHOT_OPTIONS = {"base", "resolution", "spp", "bounces", "seed", "crop", "aovs"}  # Those that `ferry submit` has too.
+# Those that `ferry submit` has too.
+_SHOT_OPTIONS = {"base", "resolution", "spp", "bounces", "seed", "crop", "aovs", "light_cache"}
 _LONGEST_ABSENCE = 60  # Retry-After is a guess, and a job that is cancelled makes room at once.
 
 

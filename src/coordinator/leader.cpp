@@ -219,6 +219,7 @@ void Leader::take_reports(Membership::Member& member, const pb::Heartbeat& heart
   for (const pb::JobReport& report : heartbeat.jobs()) {
     tell_job(report.job(), [&](Job& job) {
       if (is_a_pilot(job_number(report.job()))) return job.hear_of_pilot(worker, report);
+      if (is_a_training(job_number(report.job()))) return job.hear_of_training(worker, report);
       job.hear(worker, report);
       if (job.is_open() && job.image().is_for_the_store()) take_packs(worker, report);
     });
@@ -239,10 +240,10 @@ void Leader::take_packs(WorkerNumber worker, const pb::JobReport& report) {
   }
 }
 
-// `id` is that of any stage. A job checks its pilot's id itself.
+// `id` is that of any stage. A job checks the ids of its earlier stages itself.
 void Leader::tell_job(JobId id, const std::function<void(Job&)>& tell) {
   const auto job = board_.jobs().find(owner_of(job_number(id)));
-  if (job == board_.jobs().end() || (!is_a_pilot(job_number(id)) && job->second.id() != id)) return;
+  if (job == board_.jobs().end() || (is_a_frame(job_number(id)) && job->second.id() != id)) return;
   const bool may_have_been_done = job->second.may_be_done();
   tell(job->second);
   if (job->second.may_be_done() && !may_have_been_done) review_jobs_soon();

@@ -1,8 +1,9 @@
 #include "protocol/memory_budget.h"
 
-#include "render/film/film_layout.h"
+#include "render/cache/light_cache.h"
 #include "shading/lights/link_sets.h"
-#include "shading/shot/shot.h"
+#include "shading/shot/light_cache_shot.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -96,7 +97,11 @@ uint64_t MemoryBudget::frame_bytes(const Shot& shot, uint64_t json_bytes, uint64
   for (const LinkSets::Key key : {&Light::illuminates, &Light::shadowed_by})
     links += LinkTable::most_bytes(LinkSets(shot.lights, key).lists().size());
   return max(emitters * kEmitterBytes, parsing) + image_bytes * 3 + grids + links +
-         shot_bytes(shot) + film_bytes(shot, FilmLayout(shot));
+         shot_bytes(shot) + film_bytes(shot, FilmLayout(shot)) + light_cache_bytes(shot);
+}
+
+uint64_t MemoryBudget::light_cache_bytes(const Shot& shot) {
+  return uses_light_cache(shot) ? 2 * LightCache::most_bytes(training_shot(bare_shot(shot))) : 0;
 }
 
 uint64_t MemoryBudget::shot_bytes(const Shot& shot) {

@@ -30,6 +30,8 @@ struct MemoryBudget {
                               uint64_t image_bytes);
   // What the lists of a parsed shot take.
   static uint64_t shot_bytes(const Shot& shot);
+  // Zero unless it has a light cache. It is the most that the cache takes while it is being made.
+  static uint64_t light_cache_bytes(const Shot& shot);
   // The sums of the shot's largest tile.
   static uint64_t tile_bytes(const Shot& shot, const FilmLayout& film);
   // What a keeper needs beyond `units` to work on one such tile at a time. It is zero unless a tile

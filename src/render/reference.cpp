@@ -102,8 +102,8 @@ Budgets share_memory(const Frame& frame, const ReferenceOptions& options, uint64
   const SceneIndex& scene = *frame.scene;
   const uint64_t memory = options.memory - spare;
   // The program, the frame and the image are resident by now.
-  const uint64_t fixed =
-      resident_bytes() + working_bytes(frame.shot, options, tbb::this_task_arena::max_concurrency());
+  const uint64_t fixed = resident_bytes() + working_bytes(frame.shot, options,
+                                                          tbb::this_task_arena::max_concurrency());
   // A fifth is slack, for regions that threads still hold and for the allocator.
   const uint64_t caches = max(memory - min(memory, fixed), min(memory / 8, kLeastCaches)) / 5 * 4;
   uint64_t resident = scene.geometry_bytes();
@@ -259,19 +259,28 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
 
 std::vector<Image> Reference::render_crops(const Frame& frame, std::span<const PixelRect> crops,
                                            const std::function<void(double)>& on_progress) {
+  const Image header = image_header(frame.shot, frame.scene->id());
+  std::vector<Image> images;
+  for (const PixelRect& crop : crops) images.push_back(header.blank(crop));
+  trace_crops(frame, crops, on_progress, [&](size_t crop, const TileSums& sums) {
+    develop(frame.film, sums, frame.shot.samples, images[crop]);
+  });
+  return images;
+}
+
+void Reference::trace_crops(const Frame& frame, std::span<const PixelRect> crops,
+                            const std::function<void(double)>& on_progress,
+                            const std::function<void(size_t crop, const TileSums&)>& on_part) {
   const Shot& shot = frame.shot;
-  const Image header = image_header(shot, frame.scene->id());
   // What a part forgets depends on the order of its samples, so those stay together.
   const uint32_t run =
       frame.film.parts().forgets() ? shot.samples : min(shot.samples, kPathsPerRun);
   const uint32_t runs_in_a_tile = divide_up(shot.samples, run);
-  std::vector<Image> images;
   std::deque<TileOfACrop> tiles;
-  for (const PixelRect& crop : crops) {
-    const TileGrid grid(crop, tile_side(shot.samples, kPathsPerRun));
+  for (size_t crop = 0; crop < crops.size(); ++crop) {
+    const TileGrid grid(crops[crop], tile_side(shot.samples, kPathsPerRun));
     for (uint32_t tile = 0; tile < grid.count(); ++tile)
-      tiles.emplace_back(images.size(), grid.rect(tile), runs_in_a_tile);
-    images.push_back(header.blank(crop));
+      tiles.emplace_back(crop, grid.rect(tile), runs_in_a_tile);
   }
   if (!regions_) make_caches(frame);
 
@@ -287,11 +296,10 @@ std::vector<Image> Reference::render_crops(const Frame& frame, std::span<const P
         TileSums sums(tile.rect, frame.film);
         LocalTracer(frame, blobs_, *regions_, *pages_)
             .add_samples(first, min(first + run, shot.samples), sums);
-        if (tile.is_finished_by(sums)) develop(frame.film, sums, shot.samples, images[tile.image]);
+        if (tile.is_finished_by(sums)) on_part(tile.image, sums);
         on_progress(static_cast<double>(++runs_done) / static_cast<double>(runs));
       },
       tbb::simple_partitioner());
-  return images;
 }
 
 }  // namespace ferry

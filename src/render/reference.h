@@ -62,6 +62,10 @@ class Reference {
   // many threads while they wait for a slow BlobSource. `on_progress` gets the share that is done.
   std::vector<Image> render_crops(const Frame& frame, std::span<const PixelRect> crops,
                                   const std::function<void(double)>& on_progress);
+  // The same, but gives the sums of each small part of a crop to `on_part`, from any thread.
+  void trace_crops(const Frame& frame, std::span<const PixelRect> crops,
+                   const std::function<void(double)>& on_progress,
+                   const std::function<void(size_t crop, const TileSums&)>& on_part);
 
  private:
   void make_caches(const Frame& frame, uint64_t spare = 0);

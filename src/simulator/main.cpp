@@ -36,8 +36,9 @@ struct Totals {
 
 bool run_seed(const Variation& variation, const Options& options, Totals& totals) {
   const Scenario scenario = variation.scenario();
-  const Outcome outcome = options.restores ? simulate_restores(variation.seed, options.verbose)
-                                           : simulate(scenario, options.verbose);
+  const Outcome outcome = options.restores
+                              ? simulate_restores(variation.seed, options.verbose, variation.caches)
+                              : simulate(scenario, options.verbose);
   totals.events += outcome.events;
   totals.microseconds += outcome.length.count();
   for (size_t i = 0; i < kSightingNames.size(); ++i)
@@ -123,6 +124,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--rivals", options.first.rivals,
                "Have artists start together on two scenes that do not fit in memory together");
   app.add_flag("--pilots", options.first.pilots, "Begin every frame with a pilot picture");
+  app.add_flag("--caches", options.first.caches, "Give every frame a light cache");
   app.add_flag("--relights", options.first.relights, "Also order each frame under other lights");
   app.add_flag("--hoarder", options.first.hoarder,
                "In the end, fill small disks with shots, and see the farm empty itself");
@@ -131,8 +133,9 @@ int main(int argc, char** argv) try {
   app.add_flag("--store", options.first.store,
                "Give the farm a store, and add its faults, mass loss and churn");
   app.add_flag("--bakes", options.first.bakes, "Have some of the scenes baked on the farm");
-  app.add_flag("--restores", options.restores,
-               "Instead, back farms up and restore them. Only the seed shapes this world");
+  app.add_flag(
+      "--restores", options.restores,
+      "Instead, back farms up and restore them. Only the seed and --caches shape this world");
   app.add_flag("--verbose", options.verbose, "Print what every node logs, and every fault");
   CLI11_PARSE(app, argc, argv);
   std::setvbuf(stdout, nullptr, _IOLBF, BUFSIZ);

@@ -4,12 +4,24 @@
 #include "shading/shot/shot_json.h"
 
 namespace ferry::simulator {
+namespace {
+
+// It draws no random number, so the other orders stay as they are.
+Shot with_light_cache(Shot shot) {
+  shot.light_cache = shot.seed % 13 < 3 ? LightCacheMode::kDeep : LightCacheMode::kOn;
+  shot.light_cache_paths = 512 << shot.seed % 17 % 4;
+  shot.bounces = max(shot.bounces, 2U);
+  return shot;
+}
+
+}  // namespace
 
 Order::Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32_t rows,
-             Random& random)
+             Random& random, bool has_light_cache)
     : key(std::move(request_key)),
       scene(of),
-      shot(draw_shot(scene, tiles, rows, random, files)),
+      shot(has_light_cache ? with_light_cache(draw_shot(scene, tiles, rows, random, files))
+                           : draw_shot(scene, tiles, rows, random, files)),
       json(shot_to_json(shot)),
       reference(scene.index, scene.blobs, shot, files) {
   files.put(bytes_of(json));

@@ -9,7 +9,8 @@ namespace ferry::simulator {
 
 // A frame that an artist wants.
 struct Order {
-  Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32_t rows, Random& random);
+  Order(std::string request_key, const ToyScene& of, uint32_t tiles, uint32_t rows, Random& random,
+        bool has_light_cache = false);
   // The frame of that number, from `fixed_shot`.
   Order(std::string request_key, const ToyScene& of, uint64_t number);
   // A shot that names no image.

@@ -6,6 +6,7 @@
 
 #include "protocol/memory_budget.h"
 #include "protocol/wire/ray_batch.h"
+#include "shading/shot/light_cache_shot.h"
 #include "simulator/artist.h"
 #include "simulator/crunch.h"
 #include "simulator/hoarder.h"
@@ -169,8 +170,8 @@ class Simulation {
     Duration time{};
     for (const Order& order : orders_) {
       const Shot& shot = order.shot;
-      const auto rays =
-          static_cast<int64_t>(shot.window().area() * shot.samples * (shot.bounces + 1));
+      const uint64_t paths = shot.window().area() * shot.samples + training_paths(shot);
+      const auto rays = static_cast<int64_t>(paths * (shot.bounces + 1));
       time += std::clamp(scenario_.compute_time * rays / 10, kTimeToFinish,
                          has_tiny_windows ? kTimeToFinishInTinyWindows : kTimeToFinish);
     }
@@ -231,7 +232,7 @@ class Simulation {
             scenario_.most_tiles - workload_.below(scenario_.most_tiles * 3 / 4 + 1);
         const uint32_t rows = 1 + workload_.below(scenario_.most_rows);
         Order& order = orders_.emplace_back(fmt::format("artist{}/{}", artist, i), scene, tiles,
-                                            rows, workload_);
+                                            rows, workload_, scenario_.has_light_caches);
         place(order, floods || scenario_.has_rivals ? std::optional(Duration{}) : std::nullopt);
         for (uint32_t n = 0; scenario_.relights && n < kRelights; ++n)
           place(orders_.emplace_back(fmt::format("{}/{}", order.key, n), order, workload_), {});

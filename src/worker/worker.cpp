@@ -1,5 +1,6 @@
 #include "worker/worker.h"
 
+#include "protocol/stages.h"
 #include "protocol/stored/store_reader.h"
 #include "protocol/stored/store_trial.h"
 #include "worker/bake/bake_service.h"
@@ -17,6 +18,7 @@
 #include "worker/storage/worker_storage.h"
 #include "worker/textures/page_server.h"
 #include "worker/trace/ray_plane.h"
+#include "worker/training/cell_folder.h"
 
 namespace ferry {
 
@@ -110,6 +112,8 @@ class Worker::Parts {
       case pb::Request::kReadPages: return page_server_.serve(request.read_pages(), respond);
       case pb::Request::kReadTiles: return keeper_.serve(request.read_tiles(), respond);
       case pb::Request::kDenoise: return denoising_.serve(request.denoise(), respond);
+      case pb::Request::kMakeLightCache: return folder_.make(request.make_light_cache(), respond);
+      case pb::Request::kFoldCells: return folder_.serve(request.fold_cells(), respond);
       case pb::Request::kSteal: return respond(scheduler_.serve(request.steal()));
       case pb::Request::kBake:
         bakes_.set_reserve(request.reserve());
@@ -172,6 +176,12 @@ class Worker::Parts {
       keeper_.apply(job);
       image_writer_.apply(job);
       stealer_.apply(job);
+      if (!job.tracing()) folder_.forget(job.job());
+    }
+    for (const JobId stage : plan.spent_stages()) {
+      if (!is_a_training(job_number(stage))) continue;
+      close(stage);
+      keeper_.forget_job(stage);
     }
     loader_.review();
     for (const pb::JobPlan& job : plan.jobs()) {
@@ -227,11 +237,7 @@ class Worker::Parts {
 
   void apply(const pb::JobList& list) {
     const KnownJobs::Changes changes = jobs_.apply(list);
-    for (const JobId job : changes.closed) {
-      loader_.forget_job(job);
-      keeper_.close_job(job);
-      image_writer_.close_job(job);
-    }
+    for (const JobId job : changes.closed) close(job);
     for (const JobId job : changes.expired) {
       keeper_.forget_job(job);
       link_.forget_job(job);
@@ -239,6 +245,13 @@ class Worker::Parts {
     }
     stats_.keep_only(jobs_with_accounts(context_.cluster.live_workers.size()),
                      {list.open().data(), static_cast<size_t>(list.open_size())});
+  }
+
+  void close(JobId job) {
+    loader_.forget_job(job);
+    keeper_.close_job(job);
+    image_writer_.close_job(job);
+    folder_.forget(job);
   }
 
   void apply(const pb::Catalog& catalog) {
@@ -347,6 +360,7 @@ class Worker::Parts {
   PageServer page_server_;
   BakeService bakes_;
   DenoiseService denoising_;
+  CellFolder folder_{context_, keeper_.store(), storage_.fetcher(), broker_};
   Scrubber scrubber_;
   MarkKeeper marks_;
   RecordLog records_;

@@ -45,6 +45,19 @@ TEST(Simulation, KeepsThePromisesWhenEveryFrameBeginsWithAPilot) {
   expect_promises_kept({.store = true, .pilots = true}, 10, {kFrame, kPilot});
 }
 
+TEST(Simulation, KeepsThePromisesWhenEveryFrameHasALightCache) {
+  expect_promises_kept({.caches = true}, 30, {kFrame, kLightCache, kTakeover, kRetry});
+}
+
+TEST(Simulation, KeepsThePromisesOfLightCachesWithAStoreAndPilots) {
+  expect_promises_kept({.store = true, .pilots = true, .caches = true}, 12, {kLightCache, kPilot});
+}
+
+TEST(Simulation, KeepsHitsBetweenFramesWithOtherLightCaches) {
+  expect_promises_kept({.faults = "none", .relights = true, .caches = true}, 10,
+                       {kLightCache, kReuse});
+}
+
 TEST(Simulation, SurvivesMassLossAndChurn) {
   for (const uint32_t copies : {2, 3})
     expect_promises_kept({.faults = "mass-loss,reclaim,churn", .copies = copies}, 8,

@@ -8,6 +8,7 @@
 #include "base/sampling/random.h"
 #include "base/system/resources.h"
 #include "cli/commands/commands.h"
+#include "cli/commands/light_cache_check.h"
 #include "cli/options/farm_option.h"
 #include "cli/options/options.h"
 #include "cli/output/progress_bar.h"
@@ -19,6 +20,7 @@
 #include "render/image/exr.h"
 #include "render/image/image_difference.h"
 #include "render/reference.h"
+#include "shading/shot/light_cache_shot.h"
 #include "shading/shot/shot_json.h"
 #include "store/tile_state.h"
 
@@ -39,6 +41,7 @@ struct VerifyOptions {
   uint32_t crop_size = 0;
   uint64_t seed = std::random_device()();
   std::string image;
+  bool trains = false;
   uint64_t memory = 0;
   FarmOption farm;
 };
@@ -54,14 +57,28 @@ uint32_t usual_crop_size(uint32_t samples) {
   return side;
 }
 
+std::vector<uint32_t> shuffled_tiles(const Shot& shot, Random& random) {
+  std::vector<uint32_t> tiles(film_tiles(shot.window()).count());
+  std::iota(tiles.begin(), tiles.end(), 0);
+  for (size_t i = tiles.size(); i > 1; --i) std::swap(tiles[i - 1], tiles[random.below(i)]);
+  return tiles;
+}
+
+// A tile of a training has about as many paths as a crop.
+std::vector<uint32_t> draw_training_tiles(const Shot& shot, const VerifyOptions& options) {
+  if (options.trains) return {};
+  Random random(options.seed);
+  std::vector<uint32_t> tiles = shuffled_tiles(training_shot(shot), random);
+  tiles.resize(min<size_t>(tiles.size(), options.crops));
+  return tiles;
+}
+
 // Each crop lies within one tile, and no tile gets a second crop before every tile has one.
 std::vector<Crop> draw_crops(const Shot& shot, const VerifyOptions& options) {
   const TileGrid grid = film_tiles(shot.window());
   const uint32_t side = options.crop_size > 0 ? options.crop_size : usual_crop_size(shot.samples);
   Random random(options.seed);
-  std::vector<uint32_t> tiles(grid.count());
-  std::iota(tiles.begin(), tiles.end(), 0);
-  for (size_t i = tiles.size(); i > 1; --i) std::swap(tiles[i - 1], tiles[random.below(i)]);
+  const std::vector<uint32_t> tiles = shuffled_tiles(shot, random);
 
   std::vector<Crop> crops;
   for (size_t i = 0; i < options.crops; ++i) {
@@ -112,22 +129,36 @@ std::vector<Image> crops_to_check(FarmClient& farm, const pb::JobInfo& job, cons
   return images;
 }
 
-std::vector<Image> render_crops(const pb::JobInfo& job, const FarmBlobSource& blobs,
-                                std::span<const Crop> crops, uint64_t memory) {
+struct Rendered {
+  LightCacheCheck light_cache;  // Empty if the shot has none.
+  std::vector<Image> crops;
+};
+
+Rendered render_crops(FarmClient& farm, const pb::JobInfo& job, const FarmBlobSource& blobs,
+                      std::span<const Crop> crops, const VerifyOptions& options) {
   Shot shot = parse_shot(std::string(text_of(blobs.read(blob_id(job.shot())))), "the job's shot");
   shot.samples = job.samples();  // A refinement shares the shot of the job that it refines.
-  const Frame frame(blobs.index(), std::move(shot),
-                    [&](const BlobId& id) { return blobs.read(id); });
   std::vector<PixelRect> rects;
   for (const Crop& crop : crops) rects.push_back(crop.rect);
 
+  const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 2;
   const uint64_t threads = clamp<uint64_t>(memory / kMemoryForAThread, 2, kMostThreads);
   const tbb::global_control allow(tbb::global_control::max_allowed_parallelism, threads);
-  ProgressBar bar("Verifying");
   return tbb::task_arena(static_cast<int>(threads)).execute([&] {
-    return Reference(blobs, {memory}).render_crops(frame, rects, [&](double share_done) {
+    Reference reference(blobs, {memory});
+    Rendered rendered;
+    if (uses_light_cache(shot)) {
+      rendered.light_cache =
+          check_light_cache(farm, job, shot, draw_training_tiles(shot, options), blobs, reference);
+    }
+    const Frame frame(
+        blobs.index(), std::move(shot), [&](const BlobId& id) { return blobs.read(id); },
+        rendered.light_cache.table);
+    ProgressBar bar("Verifying");
+    rendered.crops = reference.render_crops(frame, rects, [&](double share_done) {
       bar.update(share_done, format_size(blobs.bytes_read()) + " read");
     });
+    return rendered;
   });
 }
 
@@ -168,9 +199,9 @@ void verify(const VerifyOptions& options) {
   const std::vector<Crop> crops = draw_crops(shot, options);
   const std::vector<Image> checked = crops_to_check(farm, job, shot, crops, options.image);
   const FarmBlobSource blobs(farm, job);
-  const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 2;
-  const size_t differing =
-      print_differences(crops, checked, render_crops(job, blobs, crops, memory));
+  const auto [light_cache, reference] = render_crops(farm, job, blobs, crops, options);
+  const size_t differing = print_differences(crops, checked, reference);
+  for (const std::string& line : light_cache.differences) fmt::print("{}\n", line);
 
   const std::string cost =
       fmt::format("--seed {}; read {} in {}", options.seed, format_size(blobs.bytes_read()),
@@ -180,10 +211,15 @@ void verify(const VerifyOptions& options) {
                cost);
     throw CLI::RuntimeError(Failure::kExitCode);
   }
+  if (!light_cache.differences.empty()) {
+    fmt::print("Job {} is WRONG in its light cache ({}).\n", job.job(), cost);
+    throw CLI::RuntimeError(Failure::kExitCode);
+  }
   uint64_t pixels = 0;
   for (const Crop& crop : crops) pixels += crop.rect.area();
   fmt::print("Job {} is equal bit for bit in {} crops: {} channels of {} pixels ({}).\n", job.job(),
              crops.size(), checked.front().channels.size(), pixels, cost);
+  if (!light_cache.scope.empty()) fmt::print("{}\n", light_cache.scope);
 }
 
 }  // namespace
@@ -207,6 +243,8 @@ void add_verify_command(CLI::App& program) {
   add_number("--seed", options->seed, 0, UINT32_MAX, "Draw the crops of an earlier run again");
   command.add_option("--image", options->image, "Check this EXR, in place of the farm's own tiles")
       ->type_name("FILE");
+  command.add_flag("--train", options->trains,
+                   "Make the job's whole light cache here too, and not just a few of its tiles");
   add_size_option(command, "--memory", options->memory,
                   "Stay within this, reading the scene from the farm as needed (default: half of "
                   "what there is)");

@@ -30,7 +30,7 @@ class JobProgress {
 
   void show(const pb::JobInfo& job) {
     const bool running = job.state() == pb::JobInfo::RUNNING;
-    if (!running || state_ != job.state()) {
+    if (!running || state_ != job.state() || job.has_training()) {
       since_ = Clock::now();
       const double inherited =
           static_cast<double>(job.inherited_paths()) / static_cast<double>(job.paths());
@@ -42,6 +42,8 @@ class JobProgress {
 
     std::string detail = running ? fmt::format("{}/{} spp", job.least_samples(), job.samples())
                                  : state_name(job.state());
+    if (running && job.has_training())
+      detail = fmt::format("training the light cache, {}%", static_cast<int>(100 * job.training()));
     if (!job.reason().empty()) {
       detail += ": " + job.reason();
     } else if (const double gained = job.progress() - progress_since_; gained > 0) {

@@ -55,6 +55,7 @@ Json job_figures(const pb::JobInfo& job, double wall_seconds) {
                   {"paths", job.paths() - job.inherited_paths()},
                   {"busiest_over_mean", job.busiest_over_mean()},
                   {"peak_worker_bytes", counters.peak_bytes()}};
+  if (job.trained_at() > 0) figures["light_cache_s"] = since_submit(job.trained_at());
   figures.update(plain_json(counters));
   figures.erase("cpu_microseconds");
   figures.erase("peak_bytes");

@@ -5,7 +5,8 @@ namespace ferry {
 uint32_t JobWatcher::etag_of(const Job& job) {
   const uint64_t state =
       job.is_held_up_by_the_store() ? ~uint64_t{0} : static_cast<uint64_t>(job.record().ending());
-  return static_cast<uint32_t>(hash_bytes(bytes_of(job.film().recorded()), state));
+  const uint64_t pilot = job.record().piloted_at() > 0 ? uint64_t{1} << 32 : 0;
+  return static_cast<uint32_t>(hash_bytes(bytes_of(job.film().recorded()), state ^ pilot));
 }
 
 void JobWatcher::watch(const pb::WatchRequest& request, const Reply& reply) {

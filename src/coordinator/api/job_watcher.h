@@ -17,7 +17,7 @@ class JobWatcher {
   JobWatcher(LeaderContext& context, JobBoard& board, Describe describe)
       : context_(context), board_(board), describe_(std::move(describe)) {}
 
-  // A hash of the job's recorded counts and its ending. It is the same under any leader.
+  // A hash of the job's recorded counts, its ending, and whether it has had a pilot. It is the same under any leader.
   static uint32_t etag_of(const Job& job);
 
   // Answers when the job's etag differs from the request's. Call it after a linearizable read.

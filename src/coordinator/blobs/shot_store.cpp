@@ -10,11 +10,13 @@ constexpr uint64_t kLargeShotBytes = 64 * kKilobyte;
 // Compressed. A shot of this size stays in etcd until its job expires.
 constexpr uint64_t kSmallShotBytes = 4 * kKilobyte;
 
-// Returns the sizes of a job's shot and images, except the images that belong to its scene.
+// Returns the sizes of a job's shot, light cache and images, except the images of its scene.
 std::map<BlobId, uint64_t> own_blobs(const pb::JobRecord& job) {
   std::map<BlobId, uint64_t> sizes = {{blob_id(job.shot()), job.shot().bytes()}};
   for (int i = static_cast<int>(job.scene_images()); i < job.images_size(); ++i)
     sizes[blob_id(job.images(i))] = job.images(i).bytes();
+  if (const std::optional<BlobId> cache = BlobId::parse(job.light_cache().id()))
+    sizes[*cache] = job.light_cache().bytes();
   return sizes;
 }
 
@@ -34,8 +36,10 @@ void ShotStore::add(const pb::JobRecord& job) {
     const auto [entry, is_new] = blobs_.try_emplace(id, Blob{bytes});
     if (is_new) bytes_ += bytes;
     entry->second.jobs.emplace(place_of(job), job.number());
-    entry->second.is_for_the_store |=
-        !job.transient() || !is_for_etcd(job) || id != blob_id(job.shot());
+    Blob& blob = entry->second;
+    blob.is_light_cache = id.hex() == job.light_cache().id();
+    blob.is_for_the_store |= !job.transient() || (!blob.is_light_cache &&
+                                                  (!is_for_etcd(job) || id != blob_id(job.shot())));
   }
   Blob& shot = blobs_.at(blob_id(job.shot()));
   shot.is_shot = true;
@@ -169,7 +173,7 @@ bool ShotStore::awaits(WorkerNumber worker) const {
 
 // Returns true if the blob is lost, or was until now.
 bool ShotStore::review_loss(const BlobId& id, const Blob& blob) {
-  if (is_at_hand(id)) return losses_.erase(id) > 0;
+  if (is_at_hand(id) || blob.is_light_cache) return losses_.erase(id) > 0;
   const Instant now = context_.runtime.now();
   Loss& loss = losses_.try_emplace(id, Loss{{}, now, now}).first->second;
   const BlobDirectory::Workers awaited = directory_.possible_holders(id);

@@ -70,6 +70,7 @@ class ShotStore {
 
     uint64_t bytes = 0;
     bool is_shot = false;
+    bool is_light_cache = false;              // It is made again if it is lost.
     bool is_for_the_store = false;            // All are, but transient jobs' small shots.
     std::string artist;                       // Of a shot's latest job.
     Instant next_recording = Instant::max();  // When to try, if etcd is to have it and does not.

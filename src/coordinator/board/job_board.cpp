@@ -115,6 +115,10 @@ void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord&
                  .first->second;
   if (const auto old = jobs_.find(record.supersedes()); old != jobs_.end())
     old->second.set_next_try(record.number());
+  job.watch_light_cache([this, &job] {
+    shots_.add(job.intended());
+    on_new_job_();
+  });
   list_.add(job.id());
   if (job.is_open()) open_.use(job);
 }
@@ -145,7 +149,7 @@ Job& JobBoard::find(uint32_t number) {
 }
 
 Job& JobBoard::find_owner(uint32_t stage) {
-  return find(jobs_.contains(owner_of(stage)) ? owner_of(stage) : stage);
+  return find(is_a_pilot(stage) && jobs_.contains(owner_of(stage)) ? owner_of(stage) : stage);
 }
 
 uint32_t JobBoard::latest(uint32_t number) const {

@@ -1,6 +1,8 @@
 #include "coordinator/jobs/job.h"
 
+#include "protocol/stages.h"
 #include "render/film/film_layout.h"
+#include "shading/shot/light_cache_shot.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {
@@ -49,6 +51,7 @@ Job::Job(LeaderContext& context, const Membership& membership, const BlobDirecto
       directory_(directory),
       scene_(scene),
       blobs_(context.holds.hold_shot(held_by(record, context.store), record.transient())) {
+  hold_light_cache();
   if (has_ended()) return;
   // Fill in the record's summary, which a new record lacks.
   open();
@@ -77,6 +80,10 @@ void Job::open() {
     unreadable_ = fmt::format("this version of Ferry cannot read it ({:.300}); submit it again",
                               error.what());
   }
+  if (uses_light_cache(shot())) {
+    training_ = std::make_unique<Training>(context_, membership_, directory_, *this, *frame_,
+                                           std::bind_front(&Job::take_light_cache, this));
+  }
   all_recorded_at_ = 0;
   image_.open(frame_->film(), [this] {
     note_new_states();
@@ -92,9 +99,40 @@ bool Job::can_close() const {
 void Job::close() {
   FERRY_ASSERT(is_open() && can_close());
   image_.close();
+  training_.reset();
   frame_.reset();
   pilot_.reset();
   stuck_.clear();
+}
+
+const Stage& Job::stage() const {
+  if (is_piloting()) return pilot_->stage();
+  return is_training() ? *training_->stage() : *frame_;
+}
+
+Stage& Job::traced_stage() {
+  if (is_piloting()) return pilot_->stage();
+  return is_training() ? *training_->stage() : *frame_;
+}
+
+void Job::hold_light_cache() {
+  if (const std::optional<BlobId> id = BlobId::parse(intended().light_cache().id()))
+    light_cache_ = context_.holds.hold_shot({*id}, record().transient());
+}
+
+// The frame need not wait for etcd. A leader that does not find the cache there makes the same.
+void Job::take_light_cache(const pb::BlobRef& cache) {
+  if (!intended().has_light_cache()) {
+    if (is_ending()) return;
+    *intend().mutable_light_cache() = cache;
+    intend().set_trained_at(context_.runtime.unix_seconds());
+    hold_light_cache();
+  } else if (cache.id() != intended().light_cache().id()) {
+    return end(pb::JobRecord::FAILED,
+               "its light cache was lost, and came out differently when it was made again; a "
+               "worker may have faulty memory");
+  }
+  on_light_cache_();
 }
 
 void Job::note_new_states() {
@@ -108,7 +146,8 @@ void Job::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (!is_open()) return;
   if (has_new_states) note_new_states();
   frame_->hear(worker, report);
-  if (!is_piloting()) hear_of_troubles(worker, report);
+  if (training_) training_->hear_of_frame(worker, report);
+  if (&stage() == frame_.get()) hear_of_troubles(worker, report);
   if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure(), report.bad_input());
 }
 
@@ -122,6 +161,15 @@ void Job::hear_of_pilot(WorkerNumber worker, const pb::JobReport& report) {
   if (is_piloting()) hear_of_troubles(worker, report);
 }
 
+void Job::hear_of_training(WorkerNumber worker, const pb::JobReport& report) {
+  if (!training_ || report.job() != training_id(id())) return;
+  training_->hear(worker, report);
+  accounts_.hear(worker, report);
+  if (!is_training()) return;
+  hear_of_troubles(worker, report);
+  if (!report.failure().empty()) end(pb::JobRecord::FAILED, report.failure(), report.bad_input());
+}
+
 void Job::hear_of_troubles(WorkerNumber worker, const pb::JobReport& report) {
   stalls_.hear(worker, report);
   stuck_.erase(worker);
@@ -131,6 +179,7 @@ void Job::hear_of_troubles(WorkerNumber worker, const pb::JobReport& report) {
 void Job::forget_worker(WorkerNumber worker) {
   hear(worker, {});
   if (pilot_) pilot_->hear(worker, {});
+  if (training_) training_->hear(worker, {});
   hear_of_troubles(worker, {});
 }
 
@@ -145,6 +194,7 @@ void Job::doubt_pack(const std::string& key) {
 }
 
 bool Job::review(const Job* refined) {
+  if (refined != nullptr && !share_their_samples(refined->shot(), shot())) refined = nullptr;
   const bool is_at_rest = has_ended() && !is_tracing();
   // Until the workers have said what they have, the tiles of a finished image would seem lost.
   const bool lacks_reports = is_at_rest && !image_.has_all_reports();
@@ -153,7 +203,7 @@ bool Job::review(const Job* refined) {
   if (!is_tracing() || film().is_started()) std::string().swap(shot_text_);
   if (!has_ended()) frame_->film().review_arrears();
   if (is_tracing()) stalls_.review(stage().film(), accounts_.effort());
-  if (is_piloting()) review_pilot();
+  if (&stage() != frame_.get()) review_early_stage(traced_stage());
   const bool has_news = frame_->review_keepers(stalls_, room_.share);
   // A keeper waits for any state that it is told to inherit, so it must hear when that has gone.
   const uint64_t refined_revision = refined != nullptr ? refined->image_.revision() : 0;
@@ -170,10 +220,9 @@ bool Job::review(const Job* refined) {
   return publishes || records;
 }
 
-void Job::review_pilot() {
-  Stage& pilot = pilot_->stage();
-  const bool has_news = pilot.review_keepers(stalls_, room_.share);
-  if (has_news || pilot.is_due_to_publish()) pilot.publish(nullptr, has_news, true);
+void Job::review_early_stage(Stage& stage) {
+  const bool has_news = stage.review_keepers(stalls_, room_.share);
+  if (has_news || stage.is_due_to_publish()) stage.publish(nullptr, has_news, true);
 }
 
 // An artist waits for the first preview and the last count, so those are recorded without delay.
@@ -241,7 +290,7 @@ uint64_t Job::paths_awaited() const {
   const auto pixels = static_cast<double>(shot().window().area());
   const double samples =
       record().previewed_at() == 0 ? 1 : shot().samples * (1 - film().progress());
-  return static_cast<uint64_t>(pixels * samples);
+  return paths_to_train() + static_cast<uint64_t>(pixels * samples);
 }
 
 // Workers that have the blob in memory may finish a job that is being traced.
@@ -257,16 +306,22 @@ std::vector<BlobId> Job::endangered_blobs(bool goes_on) const {
     if (!goes_on) return !needs_tracing() || directory_.has_enough_copies(id);
     return !directory_.holders(id).empty() || !directory_.is_complete();
   });
+  if (training_ && needs_tracing() && training_->is_endangered())
+    ids.push_back(blob_id(intended().light_cache()));
   return ids;
 }
 
-bool Job::has_begun_its_frame() const {
-  return frame_->is_traced() || frame_->was_ever_dealt() || film().is_started() ||
+bool Job::is_past_its_pilot() const {
+  const auto has_begun = [](const Stage* stage) {
+    return stage != nullptr &&
+           (stage->is_traced() || stage->was_ever_dealt() || stage->film().is_started());
+  };
+  return has_begun(frame_.get()) || (training_ && has_begun(training_->stage())) ||
          record().progress() > 0;
 }
 
 void Job::offer_a_pilot() {
-  if (!pilot_ && !has_begun_its_frame()) pilot_ = Pilot::make(context_, membership_, *this, shot());
+  if (!pilot_ && !is_past_its_pilot()) pilot_ = Pilot::make(context_, membership_, *this, shot());
 }
 
 // One stage is traced at a time, so a job never needs the workers' memory for two.
@@ -278,19 +333,28 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
   // A loss that stops the job is noted before it stops.
   incidents_.review(is_tracing() && !is_ending(), intend());
   if (pilot_) pilot_->review();
-  if (pilot_ && intended().piloted_at() == 0 && !is_ending() && pilot_->is_whole())
+  if (pilot_ && intended().piloted_at() == 0 && !is_ending() && pilot_->is_whole()) {
     intend().set_piloted_at(context_.runtime.unix_seconds());
-  const bool pilots = tracing && pilot_ && pilot_->is_worth_waiting_for() && !has_begun_its_frame();
-  if (Stage& last = is_piloting() ? pilot_->stage() : *frame_; last.is_traced())
-    last.set_endangered(endangered_blobs(tracing));
-  if (tracing != is_tracing() || pilots != is_piloting()) stalls_.reset();
+    save();  // That tells the clients which watch the job.
+  }
+  const bool pilots = tracing && pilot_ && pilot_->is_worth_waiting_for() && !is_past_its_pilot();
+  if (training_) training_->review();
+  const bool trains = tracing && !pilots && training_ && training_->is_needed();
+  if (is_tracing()) traced_stage().set_endangered(endangered_blobs(tracing));
+  if (tracing != is_tracing() || pilots != is_piloting() || trains != is_training())
+    stalls_.reset();
   if (pilot_) pilot_->stage().set_traced(pilots);
-  frame_->set_traced(tracing && !pilots);
+  if (training_) training_->set_traced(trains);
+  frame_->set_traced(tracing && !pilots && !trains);
 }
 
 void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
   if (pilot_) pilot_->stage().add_to_plan(worker, since, shot_text_, plan);
-  frame_->add_to_plan(worker, since, shot_text_, plan);
+  if (training_) training_->add_to_plan(worker, since, shot_text_, plan);
+  pb::JobPlan* frame = frame_->add_to_plan(worker, since, shot_text_, plan);
+  if (frame == nullptr || !frame->tracing() || !training_) return;
+  *frame->mutable_light_cache() = intended().light_cache();
+  if (training_->maker() != kNoWorker) frame->set_light_cache_maker(training_->maker());
 }
 
 }  // namespace ferry

@@ -5,12 +5,14 @@
 #include "coordinator/jobs/incident_log.h"
 #include "coordinator/jobs/kept_image.h"
 #include "coordinator/jobs/pilot.h"
+#include "coordinator/jobs/training.h"
 
 namespace ferry {
 
 // One acknowledged job, at the leader: its record, its kept image, and while it is open its
-// stages, which are its frame and perhaps a pilot. The job itself decides which stage is traced and
-// when new counts are recorded, and holds what the scheduler has decided for it.
+// stages, which are its frame and perhaps a pilot and a training. The job itself decides which
+// stage is traced and when new counts are recorded, and holds what the scheduler has decided for
+// it.
 //
 // An open job is reviewed, and is in the workers' plans. A closed job has ended, and costs no time.
 // Methods that need the shot or the film may be called only on an open job.
@@ -40,7 +42,7 @@ class Job : public RecordedJob {
   const HeldScene& scene() const { return scene_; }
   const Stage& frame() const { return *frame_; }
   // The stage that is being traced, or else the frame.
-  const Stage& stage() const { return is_piloting() ? pilot_->stage() : *frame_; }
+  const Stage& stage() const;
   // The stage of that number, for a client. Throws RefusedForNow for a pilot that is not whole.
   const Stage& stage_to_fetch(uint32_t number) const;
   const Shot& shot() const { return frame_->shot(); }
@@ -55,6 +57,9 @@ class Job : public RecordedJob {
 
   void hear(WorkerNumber worker, const pb::JobReport& report);
   void hear_of_pilot(WorkerNumber worker, const pb::JobReport& report);
+  void hear_of_training(WorkerNumber worker, const pb::JobReport& report);
+  // `watcher` is called when the intended record has a light cache, and the frame may begin.
+  void watch_light_cache(std::function<void()> watcher) { on_light_cache_ = std::move(watcher); }
   void forget_worker(WorkerNumber worker);
   // Notes that this leader has taken the job over from another.
   void note_election();
@@ -87,6 +92,10 @@ class Job : public RecordedJob {
   bool needs_tracing() const;
   // The paths still to trace for the first preview, or after that for the whole image.
   uint64_t paths_awaited() const;
+  // Those of the training, which come before any of the frame's.
+  uint64_t paths_to_train() const { return training_ ? training_->paths_left() : 0; }
+  // Rises with any work that would be kept if the job were stopped.
+  double headway() const { return film().progress() + (training_ ? training_->progress() : 0); }
   bool is_tracing() const { return is_open() && stage().is_traced(); }
   // Has the job begin with a pilot, unless its frame is too small for one, or has begun.
   void offer_a_pilot();
@@ -126,9 +135,13 @@ class Job : public RecordedJob {
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
   bool is_piloting() const { return pilot_ && pilot_->stage().is_traced(); }
-  bool has_begun_its_frame() const;
+  bool is_training() const { return training_ && training_->is_traced(); }
+  Stage& traced_stage();
+  bool is_past_its_pilot() const;
   void hear_of_troubles(WorkerNumber worker, const pb::JobReport& report);
-  void review_pilot();
+  void review_early_stage(Stage& stage);
+  void take_light_cache(const pb::BlobRef& cache);
+  void hold_light_cache();
   void note_new_states();
   bool may_record() const;
   bool is_time_to_record() const;
@@ -143,11 +156,14 @@ class Job : public RecordedJob {
   const BlobDirectory& directory_;
   const HeldScene& scene_;
   const BlobHold blobs_;
+  BlobHold light_cache_;
+  std::function<void()> on_light_cache_ = [] {};
   std::string shot_text_;   // The full shot, until a tile has a state or the job has to wait.
   std::string unreadable_;  // Why this version cannot read its record, if it cannot.
   uint32_t next_try_ = 0;
   std::unique_ptr<Stage> frame_;
   std::unique_ptr<Pilot> pilot_;
+  std::unique_ptr<Training> training_;  // If the shot has a light cache.
   KeptImage image_{context_, membership_, *this};
   uint64_t refined_revision_ = 0;  // That of the refined job's image, or zero if there is none.
 

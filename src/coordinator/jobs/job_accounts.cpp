@@ -51,7 +51,7 @@ void add_retries(const pb::JobCounters& counters, uint64_t paths, pb::Explanatio
 void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
   if (report.counters().cpu_microseconds() == 0 || summary_) return;
   const auto [entry, is_new] = accounts_.try_emplace(
-      {worker, membership_[worker].record.session(), is_a_pilot(job_number(report.job()))});
+      {worker, membership_[worker].record.session(), job_number(report.job())});
   const auto rise = [&, &before = entry->second.counters](auto counter) {
     const uint64_t now = (report.counters().*counter)();
     return static_cast<double>(now - min(now, (before.*counter)()));
@@ -86,8 +86,8 @@ void JobAccounts::add_counters(pb::JobInfo& info) const {
       fields.SetUInt64(&total, field,
                        fields.GetUInt64(total, field) + fields.GetUInt64(counters, field));
     }
-    // A pilot's paths would seem to be paths of the frame that were traced twice.
-    if (source.is_pilot)
+    // An earlier stage's paths would seem to be paths of the frame that were traced twice.
+    if (!is_a_frame(source.stage))
       total.set_finished_paths(total.finished_paths() - counters.finished_paths());
     cpu[source.worker] += counters.cpu_microseconds();
     peak = max(peak, counters.peak_bytes());

@@ -44,7 +44,7 @@ class JobAccounts {
   struct Source {
     WorkerNumber worker;
     uint32_t session;
-    bool is_pilot;
+    uint32_t stage;
 
     friend auto operator<=>(const Source&, const Source&) = default;
   };

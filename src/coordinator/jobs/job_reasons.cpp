@@ -152,6 +152,9 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_submitted_at(record().submitted_at());
   info.set_piloted_at(intended().piloted_at());
   if (pilot_ && pilot_->is_whole()) info.set_pilot(pilot_number(record().number()));
+  info.set_trained_at(intended().trained_at());
+  if (training_ && training_->is_needed() && needs_tracing())
+    info.set_training(training_->progress());
   info.set_previewed_at(record().previewed_at());
   info.set_nearly_done_at(record().nearly_done_at());
   info.set_ended_at(record().ended_at());
@@ -174,6 +177,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   *info.mutable_index() = scene_.record().index();
   *info.mutable_shot() = record().shot();
   *info.mutable_images() = record().images();
+  if (intended().has_light_cache()) *info.mutable_light_cache() = intended().light_cache();
   info.set_kernel(record().kernel());
   for (const std::string& layer : layers_of(shot())) info.add_layers(layer);
   info.mutable_counts()->Add(film().recorded().begin(), film().recorded().end());

@@ -1,6 +1,7 @@
 #include "coordinator/jobs/job_requests.h"
 
 #include "base/sampling/sampler.h"
+#include "protocol/stages.h"
 #include "render/film/film_range.h"
 #include "render/frame.h"
 #include "shading/shot/shot_json.h"
@@ -20,6 +21,11 @@ uint64_t film_bytes(const Shot& shot) {
          (film.channel_count() * kUsualSumBytes + film.parts().bytes_in_a_state(shot.samples));
 }
 
+void note_sizes(const Shot& shot, pb::JobRecord& record) {
+  record.set_film_bytes(film_bytes(shot));
+  if (uses_light_cache(shot)) record.set_training_bytes(film_bytes(training_shot(shot)));
+}
+
 void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& record) {
   record.set_scene(old.scene());
   record.set_scene_name(old.scene_name());
@@ -33,7 +39,7 @@ void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& recor
   record.set_lacks_motion(bare.lacks_motion);
   // An earlier release's record does not count the film.
   record.set_frame_bytes(max(old.frame_bytes(), MemoryBudget::film_bytes(bare, FilmLayout(bare))));
-  record.set_film_bytes(film_bytes(bare));
+  note_sizes(bare, record);
   record.set_tiles(old.tiles());
 }
 
@@ -90,7 +96,7 @@ pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRe
   pb::JobRecord record = outline_of(request);
   record.set_shot_name(request.shot_name());
   record.set_shot_source(request.shot_source());
-  record.set_film_bytes(film_bytes(shot));
+  note_sizes(shot, record);
   record.set_tiles(film_tiles(shot.window()).count());
   record.set_scene(scene.index().id());
 
@@ -137,8 +143,13 @@ pb::JobRecord new_refinement_record(const pb::SubmitRequest& request, const Job&
   shot.samples = request.samples();
 
   pb::JobRecord record = outline_of(request);
-  record.set_inherited_samples(finished.shot().samples);
   copy_frame(old, shot, record);
+  if (!share_their_samples(finished.shot(), shot)) {
+    record.set_frame_bytes(record.frame_bytes() + MemoryBudget::light_cache_bytes(shot));
+    return record;
+  }
+  record.set_inherited_samples(finished.shot().samples);
+  if (old.has_light_cache()) *record.mutable_light_cache() = old.light_cache();
   return record;
 }
 

@@ -1,6 +1,7 @@
 #include "coordinator/jobs/pilot.h"
 
 #include "protocol/stages.h"
+#include "shading/lights/light_groups.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {

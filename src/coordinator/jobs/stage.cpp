@@ -117,9 +117,9 @@ void Stage::publish(const Stage* refined, bool is_urgent, bool has_all_reports) 
   last_published_ = context_.runtime.now();
 }
 
-void Stage::add_to_plan(WorkerNumber worker, uint64_t since, const std::string& shot_text,
-                        pb::Plan& whole) const {
-  if (max(revision_, film_.revision_for(worker)) <= since) return;
+pb::JobPlan* Stage::add_to_plan(WorkerNumber worker, uint64_t since, const std::string& shot_text,
+                                pb::Plan& whole) const {
+  if (max(revision_, film_.revision_for(worker)) <= since) return nullptr;
   const pb::JobRecord& record = job_.record();
   pb::JobPlan& plan = *whole.add_jobs();
   plan.set_job(id_);
@@ -127,6 +127,7 @@ void Stage::add_to_plan(WorkerNumber worker, uint64_t since, const std::string& 
     plan.set_pilot_width(shot_.width);
     plan.set_pilot_height(shot_.height);
   }
+  if (shot_.is_training) plan.set_training_paths(shot_.light_cache_paths.value());
   plan.set_scene(record.scene());
   *plan.mutable_shot() = record.shot();
   if (revision_ > since) {
@@ -143,6 +144,7 @@ void Stage::add_to_plan(WorkerNumber worker, uint64_t since, const std::string& 
   // them.
   plan.set_amends_tiles(last_published_ == Instant{});
   film_.plan_for(worker, since, plan);
+  return &plan;
 }
 
 }  // namespace ferry

@@ -46,9 +46,10 @@ class Stage {
   // Brings the workers' plans up to date. `refined` is the stage whose states this one inherits, or
   // null. Until the leader `has_all_reports`, tiles that seem lost may not be.
   void publish(const Stage* refined, bool is_urgent, bool has_all_reports);
-  // Adds whatever has changed for the worker since that revision. `shot_text` may be empty.
-  void add_to_plan(WorkerNumber worker, uint64_t since, const std::string& shot_text,
-                   pb::Plan& plan) const;
+  // Adds whatever has changed for the worker since that revision, and returns it, or null.
+  // `shot_text` may be empty.
+  pb::JobPlan* add_to_plan(WorkerNumber worker, uint64_t since, const std::string& shot_text,
+                           pb::Plan& plan) const;
 
  private:
   bool review_deal();

@@ -10,7 +10,9 @@ struct ImageBytes {
   uint64_t most = 0;   // For two.
 
   static ImageBytes whole(const Job& job) {
-    return {job.record().film_bytes(), 2 * job.record().film_bytes()};
+    // A training's tiles have one copy, and go when the frame begins.
+    const uint64_t training = job.paths_to_train() > 0 ? job.record().training_bytes() : 0;
+    return {job.record().film_bytes(), max(2 * job.record().film_bytes(), training)};
   }
 };
 

@@ -7,6 +7,7 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMaxTracedJobs = 16;
+constexpr size_t kViewsWithCosts = 64;
 // To stop a job wastes work in hand, so another must deserve its room by this much more.
 constexpr double kClearlyAhead = FairShare::kHorizon / 3;
 // A job that has had less than this of each thread's time can be stopped at little loss.
@@ -133,12 +134,32 @@ void Scheduler::charge(const std::map<uint32_t, Job*>& jobs) {
     const double work = effort.thread_seconds / all_threads;
     if (work > 0) fair_share_.charge(job->record().artist(), work);
     all_work += work;
+    note_cost_of_view(*job);
   }
   if (lineup_.empty()) return;
   const double elapsed = seconds(context_.runtime.now() - lined_up_at_);
   utilisation_ = clamp(
       (utilisation_ * kUtilisationMemorySeconds + all_work) / (kUtilisationMemorySeconds + elapsed),
       kLeastUtilisation, 1.0);
+}
+
+void Scheduler::note_cost_of_view(const Job& job) {
+  const Effort effort = job.accounts().effort();
+  if (job.record().transient() || job.record().previewed_at() == 0 || effort.paths == 0) return;
+  ViewCost& cost = view_costs_[job.frame().view()];
+  if (job.place() >= cost.place) cost = {job.place(), effort.thread_seconds / effort.paths};
+  if (view_costs_.size() <= kViewsWithCosts) return;
+  view_costs_.erase(std::ranges::min_element(view_costs_, {},
+                                             [](const auto& entry) { return entry.second.place; }));
+}
+
+// Its scene's cost is no evidence: one view's paths may cost twenty times another's, and a new view
+// waits for its regions and pages besides.
+bool Scheduler::is_known_to_be_brief(const Job& job) const {
+  const auto cost = view_costs_.find(job.frame().view());
+  const auto paths = static_cast<double>(job.paths_to_train() + job.film().paths_left());
+  return cost != view_costs_.end() &&
+         cost->second.seconds * paths < FairShare::kBriefWork * threads();
 }
 
 std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting) const {
@@ -148,9 +169,11 @@ std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting) const {
   for (const Job* job : wanting) {
     const pb::JobRecord& record = job->record();
     const double cost = cost_of_a_path(*job, all_threads) / all_threads;
-    claims.push_back({record.number(), record.artist(), record.priority(),
-                      cost * static_cast<double>(job->film().paths_left()),
-                      cost * static_cast<double>(job->film().pixels_without_a_sample())});
+    const uint64_t to_train = job->paths_to_train();
+    claims.push_back(
+        {record.number(), record.artist(), record.priority(),
+         cost * static_cast<double>(to_train + job->film().paths_left()),
+         cost * static_cast<double>(to_train + job->film().pixels_without_a_sample())});
   }
   return claims;
 }
@@ -247,10 +270,10 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
       job.set_tracing(false, waits.contains(number) ? waits.at(number) : no_room_at(place));
       continue;
     }
-    if (!places_[place].is_brief || context_.options.pilots_small_frames) job.offer_a_pilot();
+    if (!job.is_tracing() && (!is_known_to_be_brief(job) || context_.options.pilots_small_frames))
+      job.offer_a_pilot();
     job.set_tracing(true, "");
-    starts_.try_emplace(number,
-                        Start{job.accounts().effort().thread_seconds, job.film().progress()});
+    starts_.try_emplace(number, Start{job.accounts().effort().thread_seconds, job.headway()});
     const uint32_t stage = job_number(job.stage().id());
     lineup.push_back(stage);
     if (places_[place].is_brief || is_a_pilot(stage)) brief.push_back(stage);
@@ -282,7 +305,7 @@ bool Scheduler::may_stop(const Job& job) const {
 }
 
 bool Scheduler::has_progress(const Job& job) const {
-  return job.film().progress() > starts_.at(job.record().number()).progress;
+  return job.headway() > starts_.at(job.record().number()).progress;
 }
 
 // Adds a job to the running set, preempting the last in line if need be. Returns false if it

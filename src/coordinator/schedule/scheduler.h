@@ -28,6 +28,11 @@ class Scheduler {
     double thread_seconds = 0;
     double progress = 0;
   };
+  // What the latest frame of a view took for each path, in seconds of a thread.
+  struct ViewCost {
+    uint32_t place = 0;  // That job's.
+    double seconds = 0;
+  };
   using Running = std::set<size_t>;  // The jobs to trace, as indices into `line_`.
   // Why some jobs must wait even if the workers have room for them, by their numbers.
   using Waits = std::map<uint32_t, std::string>;
@@ -36,6 +41,8 @@ class Scheduler {
   void excuse_those_behind() const;
   void line_up(const std::map<uint32_t, Job*>& jobs);
   void charge(const std::map<uint32_t, Job*>& jobs);
+  void note_cost_of_view(const Job& job);
+  bool is_known_to_be_brief(const Job& job) const;
   std::vector<Claim> claims_of(std::span<Job* const> wanting) const;
   double threads() const;
   double cost_of_a_path(const Job& job, double threads) const;
@@ -60,6 +67,7 @@ class Scheduler {
   double utilisation_ = 1;  // The recent share of the farm's time in use, while it had work.
   std::map<uint32_t, Start> starts_;
   std::map<std::string, Effort> effort_by_scene_;
+  std::map<std::string, ViewCost> view_costs_;
   std::vector<uint32_t> lineup_;  // The numbers of the stages that are traced.
   std::vector<uint32_t> brief_;   // Those of the lineup that are brief.
   uint64_t lineup_revision_ = 1;

@@ -34,6 +34,7 @@ std::vector<Shot> levels_of(const Shot& shot) {
   std::vector<Shot> levels;
   if (coarse > fine || shot.samples > 1) levels.push_back(reduced(shot, coarse, 1));
   if (middle > fine) levels.push_back(reduced(shot, middle, kMiddleSamples));
+  for (Shot& level : levels) level.light_cache = LightCacheMode::kOff;
   levels.push_back(reduced(shot, fine, shot.samples));
   return levels;
 }

@@ -7,7 +7,7 @@ import {facts, h, meter, show} from './dom.js';
 import {download} from './download.js';
 import {Film, Grid, TILE_SIDE} from './film.js';
 import {count, duration, percent, plural, sentence, time} from './format.js';
-import {badge, controls, copiesOf, hasEnded, outlookOf, titleOf} from './job_parts.js';
+import {badge, controls, copiesOf, hasEnded, outlookOf, reasonOf, titleOf} from './job_parts.js';
 import {listenForKeys} from './keys.js';
 import {lookOf} from './looks.js';
 import {asErrand, keptSettings, wasDropped} from './moving.js';
@@ -260,7 +260,7 @@ class JobView {
     show(this.#main.querySelector('aside'),
         h('h1', {}, `Job ${job.job}`, badge(job)),
         h('p', {class: 'title'}, titleOf(job)),
-        h('p', {class: `reason ${job.state.toLowerCase()}`}, sentence(job.reason)),
+        h('p', {class: `reason ${job.state.toLowerCase()}`}, sentence(reasonOf(job))),
         meter(job.progress, job.state.toLowerCase()),
         h('p', {class: 'apart'}, percent(job.progress), h('span', {class: 'dim'}, outlookOf(job))),
         h('div', {}, !hasEnded(job) && controls(job, this.#signal, (news) => this.takeNews(news))),
@@ -278,6 +278,7 @@ class JobView {
           hasImage(job) && job.progress > 0 && ['Copies', sentence(copiesOf(job))],
           job.allowed && ['Allowed', job.allowed],
           ['Submitted', time(job.submitted_at)],
+          job.trained_at > 0 && ['Light cache', duration(job.trained_at - job.submitted_at)],
           job.previewed_at > 0 && ['First preview', duration(job.previewed_at - job.submitted_at)],
           rays > 0 && ['Rays', count(rays)],
           rays > 0 && ['Hops for each ray', (job.counters.hops / rays).toFixed(2)],

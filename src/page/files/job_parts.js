@@ -2,7 +2,7 @@
 
 import {ask, complain, dismissComplaint} from './api.js';
 import {h} from './dom.js';
-import {duration} from './format.js';
+import {duration, percent} from './format.js';
 import {asErrand} from './moving.js';
 
 export const hasEnded = (job) => ['DONE', 'CANCELLED', 'FAILED'].includes(job.state);
@@ -23,9 +23,13 @@ export function copiesOf(job) {
   return job.stored ? 'in the store' : `${job.copies} of every tile`;
 }
 
-// Why the job waits or has ended, or else what its image lacks.
+// Why the job waits or has ended, or why it has no samples yet.
+export const reasonOf = (job) => job.reason ||
+  (job.state === 'RUNNING' && job.training !== undefined ? `training its light cache: ${percent(job.training)}` : '');
+
+// That, or else what its image lacks.
 export const remarkOn = (job) =>
-  job.reason || (job.short_of_copies && job.state !== 'CANCELLED' ? copiesOf(job) : '');
+  reasonOf(job) || (job.short_of_copies && job.state !== 'CANCELLED' ? copiesOf(job) : '');
 
 export function outlookOf(job) {
   if (job.state === 'DONE') return `took ${duration(job.ended_at - job.submitted_at)}`;

@@ -103,6 +103,8 @@ std::string report_workers(const pb::FarmInfo& farm) {
 }
 
 std::string job_remark(const pb::JobInfo& job) {
+  if (job.reason().empty() && job.has_training())
+    return "training its light cache: " + percent(job.training());
   return job.reason().empty() && lacks_copies(job) ? describe_copies(job) : job.reason();
 }
 
@@ -202,6 +204,9 @@ std::string report_job(const pb::JobInfo& job) {
   if (job.starts_in_s() > 0) table.push_back({"Starts in", estimate(job.starts_in_s())});
   if (job.ends_in_s() > 0) table.push_back({"Ends in", estimate(job.ends_in_s())});
   add_time("Pilot picture", job.piloted_at());
+  if (job.has_training())
+    table.push_back({"Light cache", percent(job.training()) + " of its training is traced"});
+  if (!job.has_training()) add_time("Light cache", job.trained_at());
   add_time("First preview", job.previewed_at());
   add_time("Ended", job.ended_at());
   if (job.state() == pb::JobInfo::DONE) {

@@ -18,7 +18,7 @@ LightCache::LightCache(const Shot& training, std::shared_ptr<const Bytes> bytes)
       header_.training_paths != training.light_cache_paths)
     throw BadInput("the light cache is not that of this shot");
   if (header_.homes > homes_for(kMostCells) ||
-      bytes_->size() != bytes_for(header_.homes, header_.slots))
+      bytes_->size() < bytes_for(header_.homes, header_.slots))
     throw BadInput("the light cache has the wrong size");
   for (size_t place = 0; place < header_.homes + kMostProbes; ++place) {
     const Entry entry(start_of(place));

@@ -10,8 +10,8 @@ namespace ferry {
 // The table of a frame's light cache: for each cell, the light that leaves it, over the weight of
 // the path that sees it. It reads its bytes in place, and all threads share it.
 //
-// The bytes are a Header, and then the entries of a hash table in the order of their hashes. Each is
-// the hash of a cell's key, its light, and then the light of each slot (CellLayout).
+// The bytes are a Header, and then the entries of a hash table in the order of their hashes. Each
+// is the hash of a cell's key, its light, and then the light of each slot (CellLayout).
 class LightCache {
  public:
   // The most cells that a table has.
@@ -35,7 +35,7 @@ class LightCache {
     const uint8_t* start_;
   };
 
-  // Throws BadInput unless the bytes are a sound table for that training.
+  // Throws BadInput unless the bytes begin with a sound table for that training.
   LightCache(const Shot& training, std::shared_ptr<const Bytes> bytes);
   static size_t most_bytes(const Shot& training);
 

@@ -41,7 +41,9 @@ class Faces {
     std::array<double, 64> weight{};
     std::array<double, 64> light{};
     for (const Face& face : faces_) {
-      const auto is_within = [&](int i) { return face.cube[i] >= first[i] && face.cube[i] < end[i]; };
+      const auto is_within = [&](int i) {
+        return face.cube[i] >= first[i] && face.cube[i] < end[i];
+      };
       if (!is_within(0) || !is_within(1) || !is_within(2)) continue;
       weight[face.facing] += face.weight;
       light[face.facing] += face.light;

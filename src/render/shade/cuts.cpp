@@ -39,8 +39,8 @@ Mask Cuts::at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSur
   if (!any(lanes)) return false;
 
   const WideRgb color = albedo(surfaces.parameters, surfaces.extras);
-  const Mask glossy = metal || packet_.minor ||
-                      (max_component(color) < kDarkColor && roughness < kSmoothRoughness);
+  const Mask glossy =
+      metal || packet_.minor || (max_component(color) < kDarkColor && roughness < kSmoothRoughness);
   const WideVec3& direction = packet_.ray.direction;
   const WideVec3 facing = select(
       glossy, direction, select(dot(point.normal, direction) <= 0, point.normal, -point.normal));
@@ -94,7 +94,8 @@ std::optional<LightCache::Entry> Cuts::look_up(const Site& site) const {
   return std::nullopt;
 }
 
-// The slots only divide the light, and do so exactly. So the beauty has the same bits with any layers.
+// The slots only divide the light, and do so exactly. So the beauty has the same bits with any
+// layers.
 void Cuts::add_light(int lane, Rgb weight, const LightCache::Entry& entry) const {
   const LightCache& cache = *frame_.light_cache;
   const PathRay& path = *packet_.paths[lane];

@@ -4,8 +4,8 @@
 #include "render/shade/packet.h"
 
 // A path's *cut* is the vertex at which it ends in the light cache, and takes the light of its cell
-// in place of a shadow ray and a next ray. A path of the training goes on from its first cut, and its
-// pixel gets the cell, the path's weight there, and just the light that it finds beyond. See
+// in place of a shadow ray and a next ray. A path of the training goes on from its first cut, and
+// its pixel gets the cell, the path's weight there, and just the light that it finds beyond. See
 // journal/light-cache.md.
 namespace ferry {
 

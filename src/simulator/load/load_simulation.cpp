@@ -4,6 +4,7 @@
 #include <sstream>
 
 #include "protocol/memory_budget.h"
+#include "protocol/stages.h"
 #include "shading/shot/shot_json.h"
 #include "simulator/client.h"
 #include "simulator/load/subject.h"
@@ -170,6 +171,7 @@ class LoadSimulation {
     shot.samples = samples;
     shot.seed = seed;
     if (!load_.clamps) shot.clamp = 0;
+    if (load_.has_light_caches) shot.light_cache = LightCacheMode::kOn;
     return shot;
   }
 
@@ -272,6 +274,8 @@ class LoadSimulation {
     }
     report.seconds = info.ended_at() - info.submitted_at();
     report.pilot_seconds = max(info.piloted_at() - info.submitted_at(), 0.0);
+    report.cache_seconds = max(info.trained_at() - info.submitted_at(), 0.0);
+    if (report.cache_seconds > 0) report.handover_seconds = handover_seconds(job);
     report.preview_seconds = info.previewed_at() - info.submitted_at();
     report.hops_a_path =
         static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
@@ -281,6 +285,15 @@ class LoadSimulation {
     report.counters = info.counters();
     request.mutable_explain()->set_job(job);
     report.retries = ask(request).explanation().retries();
+  }
+
+  double handover_seconds(uint32_t job) {
+    double trained = 0;
+    double begun = 0;
+    for (const auto& entry : work_[training_number(job)])
+      trained = max(trained, entry.second.last_turn);
+    for (const auto& entry : work_[job]) begun = max(begun, entry.second.first_turn);
+    return begun - trained;
   }
 
   // Runs beside the client, which may be waiting for a leader, until the round ends.

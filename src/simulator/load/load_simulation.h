@@ -39,6 +39,7 @@ struct LoadScenario {
   uint32_t samples = 64;
   bool has_textures = false;  // Whether the model has. A real harbor always does.
   bool clamps = false;        // Whether the shots keep their clamp.
+  bool has_light_caches = false;
   // The rounds follow one another. The views of a round, such as "aerial+market", run at once.
   std::vector<std::string> rounds = {"waterfront", "waterfront"};
 
@@ -66,6 +67,9 @@ struct FrameReport {
   std::string view;
   double seconds = 0;        // From the submit until the job is done.
   double pilot_seconds = 0;  // Zero if it had no pilot picture.
+  double cache_seconds = 0;  // Until its light cache was made, or zero.
+  // From the training's last ray to the frame's first, on the worker that began last.
+  double handover_seconds = 0;
   double preview_seconds = 0;
   uint64_t paths = 0;
   double hops_a_path = 0;

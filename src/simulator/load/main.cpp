@@ -39,6 +39,7 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--spp", load.samples);
   app.add_flag("--textures,!--no-textures", load.has_textures, "Whether the model has textures");
   app.add_flag("--clamp,!--no-clamp", load.clamps, "Whether the shots keep their clamp");
+  app.add_flag("--light-cache", load.has_light_caches, "Give the shots a light cache");
   app.add_option("--fault", load.fault, "What strikes the last round")
       ->transform(CLI::CheckedTransformer(faults));
   app.add_option("--at", load.fault_at, "The share of its paths that have been started by then");
@@ -61,6 +62,12 @@ void print(const std::vector<FrameReport>& reports, bool with_counters) {
                frame.seconds, frame.pilot_seconds, frame.preview_seconds, 100 * frame.idle_share,
                frame.hops_a_path, 100 * frame.share_traced_again,
                format_size(frame.longest_queue_bytes));
+    if (frame.cache_seconds > 0) {
+      fmt::print(
+          "  Its light cache came after {:.2f} s. All workers had begun the frame {:.3f} s "
+          "after the training's last ray.\n",
+          frame.cache_seconds, frame.handover_seconds);
+    }
     if (with_counters) fmt::print("  {}\n", frame.counters.ShortDebugString());
   }
 }
@@ -83,6 +90,8 @@ void print_json(const std::vector<FrameReport>& reports) {
     frames.push_back({{"view", frame.view},
                       {"failure", frame.failure},
                       {"seconds", frame.seconds},
+                      {"cache_seconds", frame.cache_seconds},
+                      {"handover_seconds", frame.handover_seconds},
                       {"idle_share", frame.idle_share},
                       {"share_traced_again", frame.share_traced_again},
                       {"paths", frame.paths},

@@ -1,5 +1,6 @@
 #include "simulator/load/model_tracer.h"
 
+#include "render/cache/cell.h"
 #include "simulator/load/model_textures.h"
 #include "worker/reuse/cast_table.h"
 
@@ -8,6 +9,20 @@ namespace {
 
 // A ray that leaves is packed, queued and unpacked, starts its cast again, and has results to send.
 constexpr double kHopMicroseconds = 1.7;
+
+// A path ends in a light cache at its second surface.
+constexpr uint32_t kStepsToACut = 2;
+
+// As in the harbor's market, few of a worker's paths share a cell, and 4 million of them meet some
+// 400,000 cells, of which a few are far busier than the rest.
+CacheCell model_cell(Pixel pixel) {
+  constexpr double kBlocks = 12'000;
+  const uint64_t dice = hash_of(pixel.x, pixel.y);
+  const double share = static_cast<double>(dice >> 32) * 0x1p-32;
+  const auto block = static_cast<int64_t>(kBlocks * share * share * share);
+  const auto cube = [&](int shift) { return static_cast<int64_t>((dice >> shift & 0xff) % 6); };
+  return {0, {8 * block + cube(0), 0, cube(8)}, CacheCell::Kind::kMatte, {0, 1, 0}, 0};
+}
 
 Pixel row_of(Pixel pixel) {
   return {static_cast<uint16_t>(pixel.x - pixel.x % TrafficModel::kCellSide), pixel.y};
@@ -28,6 +43,7 @@ ModelTracer::ModelTracer(const LoadedJob& job, WorkerNumber self, Process& proce
       scene_(job.scene),
       kept_(job.casts),
       model_(TrafficModel::of(frame_->shot)),
+      steps_in_a_path_(frame_->light_cache ? kStepsToACut : TrafficModel::kSteps),
       self_(self),
       process_(process),
       work_(work),
@@ -39,6 +55,7 @@ TraceOutput ModelTracer::trace(std::span<const Bundle> bundles, const Routes& ro
                                const HeldTexels* /*held*/) {
   if (work_.meets_impossible_rays)
     return lose_turn(bundles, ImpossibleRay("the model has damaged a ray"));
+  work_.note_turn(process_.unix_seconds());
   routes_ = &routes;
   steps_ = relit_steps_ = 0;
   spared_steps_ = 0;
@@ -137,12 +154,12 @@ void ModelTracer::resume_paths(Attempt attempt, ByteView records) {
 
 ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch start,
                                          uint32_t paths, bool is_new) {
-  if (!model_.has_hops()) return {TrafficModel::kSteps};
+  if (!model_.has_hops()) return {steps_in_a_path_};
   const uint64_t dice = scramble(uint64_t{frame_->shot.seed} << 48 | uint64_t{sample} << 32 |
                                  uint32_t{pixel.y} << 16 | row_of(pixel).x);
   const bool is_counted = scramble(dice + pixel.x) % kRegionScale < paths;
   for (Stretch end = start;; ++end.steps) {
-    if (end.steps == TrafficModel::kSteps) return end;
+    if (end.steps == steps_in_a_path_) return end;
     if (end.steps > start.steps)
       end.region =
           model_.next_region(end.region, static_cast<uint16_t>(dice >> 16 * (end.steps - 1)));
@@ -154,7 +171,14 @@ ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch s
 }
 
 uint32_t ModelTracer::forward(Attempt attempt, Pixel pixel, uint16_t sample, Stretch end) {
-  if (end.steps == TrafficModel::kSteps) return 0;
+  if (end.steps == steps_in_a_path_) {
+    if (!frame_->shot.is_training) return 0;
+    const float shade = 0.1f + static_cast<float>(scramble(pixel.x + pixel.y) % 997) / 1200;
+    outbox_.add_first_hit(attempt, pixel,
+                          {.albedo = Rgb::gray(shade), .cell = model_cell(pixel).key()});
+    outbox_.add_light(attempt, pixel, {Rgb::gray(shade * shade)});
+    return 0;
+  }
   PathRay path{.key = {pixel, sample}};
   path.bounce = end.steps;
   if (end.lacks_page) {

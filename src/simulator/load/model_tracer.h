@@ -47,6 +47,7 @@ class ModelTracer final : public Tracer {
   const std::shared_ptr<LoadedScene> scene_;
   const std::shared_ptr<CastTable> kept_;
   const TrafficModel& model_;
+  const uint32_t steps_in_a_path_;
   const WorkerNumber self_;
   Process& process_;
   TracedWork& work_;

@@ -49,6 +49,7 @@ class ChargedTracer final : public Tracer {
         if (records.empty()) work_.started_paths += bundle.starts().paths;
       });
     }
+    work_.note_turn(process_.unix_seconds());
     const uint64_t before = meter().steps();
     TraceOutput output = real_.trace(bundles, routes, held);
     const uint64_t steps = meter().steps() - before;

@@ -22,12 +22,25 @@ class Exactness final : public Promise {
       }
       truth_.sightings.note(Sighting::kFrame, done_.insert(job->job()).second);
     }
+    if (const pb::JobInfo* job = exchange.job()) check_light_cache(*job, exchange.order->reference);
     for (const std::string& state : exchange.response.states()) check_state(exchange, state);
     for (const pb::Proof& proof : exchange.response.proofs()) check_proof(exchange, proof);
     for (const pb::TilePixels& pixels : exchange.response.pixels()) check_pixels(exchange, pixels);
   }
 
  private:
+  void check_light_cache(const pb::JobInfo& job, const ReferenceFilm& reference) const {
+    const std::shared_ptr<const Bytes>& expected = reference.light_cache();
+    if (expected && job.progress() > 0 && job.trained_at() == 0)
+      throw Violation("job {} has samples, and no light cache", job.job());
+    if (!job.has_light_cache()) return;
+    if (!expected || BlobId::of(*expected).hex() != job.light_cache().id())
+      throw Violation("the light cache of job {} is not the reference's", job.job());
+    truth_.sightings.note(Sighting::kLightCache,
+                          job.progress() > 0 && reference.ends_paths_in_its_cache());
+    truth_.sightings.note(Sighting::kLostLightCache, job.has_training());
+  }
+
   void check_state(const Exchange& exchange, const std::string& state) const {
     const pb::TilesRequest& asked = exchange.request.tiles();
     Order& order = *exchange.order;

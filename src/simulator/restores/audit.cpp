@@ -33,7 +33,8 @@ Order& Audit::draw_order() {
       random_.chance(0.3f) ? toy_scenes()[random_.below(2)]
                            : bake_crates(name, 2 + random_.below(5), 4 * kKilobyte));
   scene.name = name;
-  return orders_.try_emplace(name, "ann/" + name, scene, 1 + random_.below(3), 2, random_)
+  return orders_
+      .try_emplace(name, "ann/" + name, scene, 1 + random_.below(3), 2, random_, has_light_caches_)
       .first->second;
 }
 

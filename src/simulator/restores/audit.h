@@ -25,8 +25,11 @@ struct Backup {
 // named.
 class Audit {
  public:
-  Audit(Timeline& timeline, bool verbose)
-      : bucket(timeline), timeline_(timeline), verbose_(verbose) {}
+  Audit(Timeline& timeline, bool verbose, bool has_light_caches)
+      : bucket(timeline),
+        timeline_(timeline),
+        verbose_(verbose),
+        has_light_caches_(has_light_caches) {}
 
   Order& draw_order();
   const Order& order_of(const std::string& name) const { return orders_.at(name); }
@@ -52,6 +55,7 @@ class Audit {
   Timeline& timeline_;
   RandomStream random_ = timeline_.story_stream("orders");
   const bool verbose_;
+  const bool has_light_caches_;
   std::deque<ToyScene> scenes_;
   std::map<std::string, Order> orders_;
 };

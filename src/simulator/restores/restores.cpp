@@ -11,7 +11,8 @@ constexpr int kDisasters = 2;
 
 class Restores {
  public:
-  Restores(uint64_t seed, bool verbose) : timeline_(seed, verbose), audit_(timeline_, verbose) {}
+  Restores(uint64_t seed, bool verbose, bool has_light_caches)
+      : timeline_(seed, verbose), audit_(timeline_, verbose, has_light_caches) {}
 
   Outcome run() {
     Outcome outcome;
@@ -176,6 +177,8 @@ class Restores {
 
 }  // namespace
 
-Outcome simulate_restores(uint64_t seed, bool verbose) { return Restores(seed, verbose).run(); }
+Outcome simulate_restores(uint64_t seed, bool verbose, bool has_light_caches) {
+  return Restores(seed, verbose, has_light_caches).run();
+}
 
 }  // namespace ferry::simulator

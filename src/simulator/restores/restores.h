@@ -10,6 +10,6 @@ namespace ferry::simulator {
 // - Every backup that is listed or was acknowledged restores, with its scenes and exact images.
 // - Nothing that the latest farm has acknowledged, or has restored, goes missing.
 // - A backup or a restore that was refused changes nothing later.
-Outcome simulate_restores(uint64_t seed, bool verbose = false);
+Outcome simulate_restores(uint64_t seed, bool verbose = false, bool has_light_caches = false);
 
 }  // namespace ferry::simulator

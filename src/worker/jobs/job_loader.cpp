@@ -17,14 +17,20 @@ constexpr uint64_t kLargeFrameBytes = 4 * kMegabyte;
 std::vector<pb::BlobRef> blobs_of(const pb::JobPlan& plan) {
   std::vector<pb::BlobRef> blobs(plan.images().begin(), plan.images().end());
   blobs.push_back(plan.shot());
+  if (plan.has_light_cache()) blobs.push_back(plan.light_cache());
   return blobs;
 }
 
 // The shot that this stage of its job traces.
-Shot shot_of_stage(const pb::JobPlan& plan, ByteView text) {
-  Shot shot = parse_shot(text_of(text), "the shot");
+Shot shot_of_stage(const pb::JobPlan& plan, Shot shot) {
   shot.samples = clamp(plan.samples(), shot.samples, kMaxSamples);
-  if (!is_a_pilot(job_number(plan.job()))) return shot;
+  if (is_a_frame(job_number(plan.job()))) return shot;
+  if (is_a_training(job_number(plan.job()))) {
+    // The text may be that of a draft which the job refines.
+    shot.light_cache_paths = clamp(plan.training_paths(), kLeastTrainingPaths, kMaxTrainingPaths);
+    if (!uses_light_cache(shot)) throw BadInput("the shot has no light cache to train");
+    return training_shot(std::move(shot));
+  }
   const uint32_t width = clamp(plan.pilot_width(), 1U, shot.width);
   const uint32_t height = clamp(plan.pilot_height(), 1U, shot.height);
   return pilot_shot(std::move(shot), width, height);
@@ -46,7 +52,11 @@ void JobLoader::apply(const pb::JobPlan& plan) {
   if (const Job* job = find(plan.job())) {
     for (const pb::BlobRef& blob : plan.endangered()) save(*job, blob_id(blob));
   }
-  if (!plan.tracing()) return forget_job(plan.job());
+  if (!plan.tracing()) {
+    if (Job* job = find(plan.job()); job != nullptr && job->common)
+      handed_on_[owner_of(job_number(plan.job()))] = std::move(*job);
+    return forget_job(plan.job());
+  }
   if (find(plan.job()) != nullptr) return;
   // A malformed id is refused here, since a later review would have nobody to throw to.
   for (const pb::BlobRef& blob : blobs_of(plan)) blob_id(blob);
@@ -54,7 +64,12 @@ void JobLoader::apply(const pb::JobPlan& plan) {
   job.plan.clear_tiles();
   job.plan.clear_shot_text();
   const ByteView text = bytes_of(plan.shot_text());
-  if (const BlobId id = BlobId::of(text); id.hex() == plan.shot().id()) {
+  const auto last = handed_on_.find(owner_of(job_number(plan.job())));
+  if (last != handed_on_.end() && last->second.plan.shot().id() == plan.shot().id() &&
+      last->second.plan.scene() == plan.scene()) {
+    job.common = last->second.common;
+    job.blobs = last->second.blobs;
+  } else if (const BlobId id = BlobId::of(text); id.hex() == plan.shot().id()) {
     job.blobs[id] = std::make_shared<const Bytes>(text.begin(), text.end());
     fetcher_.note_loaded(id, job.blobs[id]);
   }
@@ -74,6 +89,7 @@ void JobLoader::forget_job(JobId job) {
 }
 
 void JobLoader::review() {
+  handed_on_.clear();
   find_room();
   broker_.set_job_demand(memory_demand());
   load_jobs();
@@ -190,8 +206,10 @@ void JobLoader::load_jobs() {
     Job& job = jobs_.at(number);
     const PlannedScenes::Scene* scene = scenes_.find(job.plan.scene());
     if (scene == nullptr || job.loaded.frame || job.is_building || !job.failure.empty()) continue;
-    const bool has_blobs = fetch_blobs(job);
     const std::shared_ptr<LoadedScene> in_memory = memory_.find(job.plan.scene());
+    if (job.common && (!in_memory || job.common->core->scene != in_memory->index))
+      job.common.reset();
+    const bool has_blobs = fetch_blobs(job);
     if (!in_memory) load_scene(scene->index);
     if (in_memory && has_blobs) build_frame(job, in_memory);
   }
@@ -200,10 +218,18 @@ void JobLoader::load_jobs() {
 bool JobLoader::fetch_blobs(Job& job) {
   bool has_all = true;
   for (const pb::BlobRef& blob : blobs_of(job.plan)) {
-    if (job.blobs.contains(blob_id(blob))) continue;
+    const bool is_the_cache = blob.id() == job.plan.light_cache().id();
+    if (job.blobs.contains(blob_id(blob)) || (job.common && !is_the_cache)) continue;
     has_all = false;
     if (!job.requested.insert(blob_id(blob)).second) continue;
-    fetcher_.load(blob, [this, id = job.plan.job(), blob](const Result<BlobFetcher::Blob>& result) {
+    BlobFetcher::Sources holders;
+    // The leader may not know yet that the maker has it. If that fails, the leader is asked.
+    if (is_the_cache && job.plan.has_light_cache_maker()) {
+      if (const Address* maker = context_.cluster.address_of(job.plan.light_cache_maker()))
+        holders.push_back(*maker);
+      job.plan.clear_light_cache_maker();
+    }
+    const auto take = [this, id = job.plan.job(), blob](const Result<BlobFetcher::Blob>& result) {
       Job* found = find(id);
       if (found == nullptr || found->loaded.frame) return;
       note_fetch(*found, blob, result.error);
@@ -215,7 +241,8 @@ bool JobLoader::fetch_blobs(Job& job) {
         if (Job* waiting = find(id)) waiting->requested.erase(blob_id(blob));
         review();
       });
-    });
+    };
+    fetcher_.load(blob, take, holders);
   }
   return has_all;
 }
@@ -286,23 +313,37 @@ void JobLoader::end_scene_load(const pb::BlobRef& index, const std::string& fetc
 // A large frame is built on a disk thread, so that other jobs go on tracing. There are few disk
 // threads, so only one large frame is built at a time.
 void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene) {
-  const bool is_large = job.plan.frame_bytes() >= kLargeFrameBytes;
+  const bool is_large =
+      (job.common ? job.plan.shot().bytes() : job.plan.frame_bytes()) >= kLargeFrameBytes;
   if (is_large && is_building_large_frame_) return;
   is_building_large_frame_ |= is_large;
   job.is_building = true;
   // The inner error is the shot's own fault. The outer is not: memory may have run out.
-  using Built = Result<LoadedJob>;
-  const auto build = [blobs = job.blobs, index = scene->index, plan = job.plan]() -> Built {
+  struct Made {
+    std::shared_ptr<const Frame> frame;
+    ViewKey view;
+    std::shared_ptr<const Common> common;
+  };
+  using Built = Result<Made>;
+  const auto build = [blobs = job.blobs, index = scene->index, plan = job.plan,
+                      given = job.common]() -> Built {
     const ScopedActivity doing(Activity::kLoading);
     const auto load = [&](const BlobId& id) {
       if (!blobs.contains(id)) throw Failure("the shot's image {} did not come with it", id.hex());
       return *blobs.at(id);
     };
     try {
-      Shot shot = shot_of_stage(plan, *blobs.at(blob_id(plan.shot())));
+      Shot whole =
+          given ? given->shot : parse_shot(text_of(*blobs.at(blob_id(plan.shot()))), "the shot");
+      const auto core = given ? given->core : std::make_shared<const FrameCore>(index, whole, load);
+      std::shared_ptr<const Common> common;
+      if (!is_a_frame(job_number(plan.job())))
+        common = given ? given : std::make_shared<const Common>(Common{whole, core});
+      Shot shot = shot_of_stage(plan, std::move(whole));
       const ViewKey view = view_key(plan.artist(), index->id(), shot);
-      return {LoadedJob{.frame = std::make_shared<const Frame>(index, std::move(shot), load),
-                        .view = view}};
+      const BlobFetcher::Blob cache =
+          plan.has_light_cache() ? blobs.at(blob_id(plan.light_cache())) : nullptr;
+      return {Made{std::make_shared<const Frame>(core, std::move(shot), cache), view, common}};
     } catch (const BadInput& error) {
       return {.error = error.what()};
     }
@@ -320,10 +361,11 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
       if (result.value && memory_.find(found->plan.scene()) == scene) {
         found->loaded.scene = scene;
         found->loaded.view = result.value->view;
+        found->common = result.value->common;
         const Shot& shot = result.value->frame->shot;
         const size_t workers = max<size_t>(context_.cluster.live_workers.size(), 1);
-        // A pilot's hits would take the room of those of its artist's frames.
-        if (!is_a_pilot(job_number(id))) {
+        // An earlier stage's hits would take the room of those of its artist's frames.
+        if (is_a_frame(job_number(id))) {
           found->loaded.casts =
               memory_.views().open(found->plan.artist(), result.value->view,
                                    {view_of(shot), shot.window().area() * shot.samples / workers});
@@ -341,12 +383,19 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
 void JobLoader::keep_frame(Job& job, std::shared_ptr<const Frame> frame) {
   job.frame_bytes = frame->lights.resident_bytes() + MemoryBudget::shot_bytes(frame->shot) +
                     MemoryBudget::film_bytes(frame->shot, frame->film);
+  if (job.common) job.frame_bytes += MemoryBudget::shot_bytes(job.common->shot);
   job.loaded.frame = std::move(frame);
-  std::erase_if(job.blobs, [&](const auto& entry) { return context_.blobs.has(entry.first); });
+  // The frame reads its light cache in place, so that blob is in memory in any case.
+  const auto is_the_cache = [&](const BlobId& id) {
+    return id.hex() == job.plan.light_cache().id();
+  };
+  std::erase_if(job.blobs, [&](const auto& entry) {
+    return context_.blobs.has(entry.first) && !is_the_cache(entry.first);
+  });
   for (const auto& [id, bytes] : job.blobs) {
     job.frame_bytes += bytes->size();
     // The next job is likely to have other lights under the same sky.
-    if (id != blob_id(job.plan.shot())) fetcher_.cache(bytes);
+    if (id != blob_id(job.plan.shot()) && !is_the_cache(id)) fetcher_.cache(bytes);
   }
 }
 

@@ -4,8 +4,9 @@
 
 namespace ferry {
 
-// Loads the scene, shot and images of each job that the plan says to trace, and builds its Frame.
-// Jobs load concurrently, so a draft does not wait for another job's large or missing image.
+// Loads the scene, shot, images and light cache of each job that the plan says to trace, and builds
+// its Frame. Jobs load concurrently, so a draft does not wait for another job's large or missing
+// image.
 class JobLoader {
  public:
   // `on_change` is called when a job has become ready, or its report has changed.
@@ -41,12 +42,18 @@ class JobLoader {
 
  private:
   using Blobs = std::map<BlobId, BlobFetcher::Blob>;
+  // What an earlier stage hands on to the next, which then need not parse or build it again.
+  struct Common {
+    Shot shot;  // The job's own.
+    std::shared_ptr<const FrameCore> core;
+  };
   struct Job {
     pb::JobPlan plan;  // Its list of tiles is cleared.
     LoadedJob loaded;
     // The job's shot and images. Once the frame is built, only those that are not on this disk are
     // kept, so that peers who are referred here can fetch them.
     Blobs blobs;
+    std::shared_ptr<const Common> common;
     std::set<BlobId> requested;
     bool has_room = false;
     bool is_building = false;
@@ -77,6 +84,8 @@ class JobLoader {
   MemoryBroker& broker_;
   std::function<void(JobId)> on_change_;
   std::map<uint32_t, Job> jobs_;
+  std::map<uint32_t, Job>
+      handed_on_;  // The stages that this plan has stopped, by their job's number.
   std::set<std::string> loading_scenes_;
   bool is_building_large_frame_ = false;
 };

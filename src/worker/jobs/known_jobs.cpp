@@ -12,11 +12,11 @@ void KnownJobs::add_planned(JobId job) {
 }
 
 KnownJobs::Changes KnownJobs::apply(const pb::JobList& list) {
-  const auto pilots = all_.lower_bound(JobId{kPilotBit} << 32);
+  const auto early_stages = all_.lower_bound(JobId{kPilotBit} << 32);
   const auto is_listed_as_open = [&](JobId job) {
     return std::ranges::binary_search(list.open(), owner_of(job_number(job)));
   };
-  if (list.is_whole()) unlisted_ = {all_.begin(), pilots};
+  if (list.is_whole()) unlisted_ = {all_.begin(), early_stages};
   for (const JobId job : list.added()) unlisted_.erase(job);
   unlisted_.insert(list.removed().begin(), list.removed().end());
 
@@ -29,7 +29,8 @@ KnownJobs::Changes KnownJobs::apply(const pb::JobList& list) {
     const bool may_come_back = list.may_lack_jobs() && std::ranges::count(list.removed(), job) == 0;
     if (!may_come_back) changes.expired.push_back(job);
   }
-  std::remove_copy_if(pilots, all_.end(), std::back_inserter(changes.expired), is_listed_as_open);
+  std::remove_copy_if(early_stages, all_.end(), std::back_inserter(changes.expired),
+                      is_listed_as_open);
   for (const JobId job : changes.expired) {
     unlisted_.erase(job);
     all_.erase(job);

@@ -8,8 +8,8 @@
 namespace ferry {
 
 // The set of jobs for which a worker has tile states or a plan. Comparing it with the leader's list
-// shows which jobs have closed, and which have expired and can be deleted. Pilots are not listed:
-// each expires when its job closes.
+// shows which jobs have closed, and which have expired and can be deleted. A job's earlier stages
+// are not listed: each expires when its job closes.
 class KnownJobs {
  public:
   struct Changes {

@@ -77,8 +77,8 @@ void Replicator::put_first(const LoadedJob& job) {
   first_job_ = job_number(job.id);
   first_job_since_ = context_.runtime.now();
   scene_->regions.reset_reread_bytes();
-  // A pilot has another size, but its rays go where its frame's will.
-  if (is_a_pilot(job_number(job.id))) return;
+  // An earlier stage has another size, but its rays go where its frame's will.
+  if (!is_a_frame(job_number(job.id))) return;
   const std::string view = view_of(job.frame->shot);
   if (view != view_) policy_.change_view();
   view_ = view;

@@ -91,7 +91,7 @@ uint32_t FilmKeeper::progress(JobId job, uint32_t tile) const {
 }
 
 uint32_t FilmKeeper::highest_kept(JobId job, uint32_t tile) const {
-  return is_a_pilot(job_number(job)) ? store_.highest(job, tile) : store_.highest_synced(job, tile);
+  return is_a_frame(job_number(job)) ? store_.highest_synced(job, tile) : store_.highest(job, tile);
 }
 
 bool FilmKeeper::has_reached_a_goal(JobId job) {
@@ -142,7 +142,7 @@ void FilmKeeper::keep(const TileStateName& name, const TileStore::State& state) 
   const pb::TilePlan* plan = plan_of(name.job, name.tile);
   if (plan == nullptr) return;
   store_.put(name, state);
-  if (is_a_pilot(job_number(name.job))) return on_change_(name.job);
+  if (!is_a_frame(job_number(name.job))) return on_change_(name.job);
   if (const Address* partner = context_.cluster.address_of(plan->partner())) {
     pb::Envelope envelope;
     envelope.set_tile_state(state->data(), state->size());
@@ -234,7 +234,7 @@ void FilmKeeper::describe(JobId job, pb::JobReport& report) const {
     report.add_tiles(name.tile);
     report.add_samples(name.samples);
   }
-  if (!is_a_pilot(job_number(job))) return;
+  if (is_a_frame(job_number(job))) return;
   for (const uint32_t tile : own_tiles(job)) {
     if (store_.highest(job, tile) == store_.highest_synced(job, tile)) continue;
     report.add_tiles(tile);

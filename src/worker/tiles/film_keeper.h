@@ -12,8 +12,8 @@ namespace ferry {
 // unit [a, b) only to the state at a, so that every sample counts once, and sends the new state to
 // the second keeper. Both keepers fetch any state that the leader says is further on than their
 // own. Neither deletes the recorded state until a later one is recorded. A job that refines another
-// starts each tile by fetching the other job's last state. A pilot's states count as kept at once,
-// and any others only when they are synced.
+// starts each tile by fetching the other job's last state. A frame's states count as kept only
+// when they are synced, and those of its earlier stages at once.
 class FilmKeeper {
  public:
   FilmKeeper(const WorkerContext& context, Disk& disk, std::function<void(JobId)> on_change);

@@ -446,6 +446,8 @@ void BundleTracer::relight_followers() {
     Landing& landing = landings_[i];
     if (landing.lacks_page()) {  // It is a light's. The ray will be launched again.
       park(relit_[i].attempt, landing);
+    } else if (landing.scatter.is_cut) {  // The frame that kept the step had another light cache.
+      advance(*frame_, landing, Sink{*this, relit_[i].attempt});
     } else {
       relit_[i].step.read_ray(landing.scatter.next);
       advance(*frame_, landing,

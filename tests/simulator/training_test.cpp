@@ -1,0 +1,79 @@
+// What the training of a light cache needs of the workers, and what it leaves on them.
+
+#include "protocol/stages.h"
+#include "simulator/calm_farm.h"
+
+namespace ferry::simulator {
+namespace {
+
+class CachedFarm : public CalmFarm {
+ protected:
+  CachedFarm() : CalmFarm(on_a_grid()) {}
+
+  static Scenario on_a_grid() {
+    Scenario grid = scenario();
+    grid.workers = 7;
+    grid.relays = true;
+    return grid;
+  }
+
+  Artist& order_cached() {
+    BlobShelf none;
+    Shot shot = fixed_shot(0, none);
+    shot.light_cache = LightCacheMode::kOn;
+    shot.light_cache_paths = 1 << 14;
+    shot.samples = 64;
+    return place(orders_.emplace_back("ann/0", toy_scenes().front(), shot));
+  }
+  const Bytes& cache() const { return *orders_.front().reference.light_cache(); }
+  std::vector<Machine*> holders_of(Ledger::Item item) {
+    std::vector<Machine*> holders;
+    for (uint32_t disk = 0; disk < farm_.machines().size(); ++disk) {
+      Machine& machine = farm_.machines()[disk];
+      if (!machine.gone && farm_.has(disk, item)) holders.push_back(&machine);
+    }
+    return holders;
+  }
+  std::vector<Machine*> holders_of_the_cache() {
+    return holders_of(Ledger::blob(BlobId::of(cache())));
+  }
+  std::vector<Machine*> holders_of_a_training_tile() {
+    return holders_of(Ledger::tile_state(training_number(job_.job()), 0, 1));
+  }
+  void expect_the_references_cache() {
+    EXPECT_TRUE(orders_.front().reference.ends_paths_in_its_cache());
+    EXPECT_EQ(job_.light_cache().id(), BlobId::of(cache()).hex());
+  }
+};
+
+TEST_F(CachedFarm, KeepsTwoCopiesOfTheCacheAndNoneOfItsTraining) {
+  const Artist& artist = order_cached();
+  ASSERT_TRUE(run_until([&] { return !holders_of_a_training_tile().empty(); }, 60s));
+  EXPECT_EQ(holders_of_a_training_tile().size(), 1);
+  EXPECT_TRUE(finishes(artist, 120s));
+  expect_the_references_cache();
+  run_for(2s);
+  EXPECT_EQ(holders_of_a_training_tile().size(), 0);
+  run_for(60s);
+  EXPECT_EQ(holders_of_the_cache().size(), 2);
+}
+
+TEST_F(CachedFarm, GoesOnIfTheMakerIsLostAsSoonAsItHasSavedTheCache) {
+  const Artist& artist = order_cached();
+  ASSERT_TRUE(timeline_.run_until([&] { return !holders_of_the_cache().empty(); }, 60s, 100us));
+  farm_.lose(*holders_of_the_cache().front());
+  EXPECT_TRUE(finishes(artist, 120s));
+  expect_the_references_cache();
+}
+
+TEST_F(CachedFarm, TracesAgainTheTilesOfADiskThatHangs) {
+  const Artist& artist = order_cached();
+  ASSERT_TRUE(run_until([&] { return !holders_of_a_training_tile().empty(); }, 60s));
+  ASSERT_TRUE(holders_of_the_cache().empty());
+  holders_of_a_training_tile().front()->disk.latency.hang(DiskLatency::Hang::kEverything);
+  EXPECT_TRUE(finishes(artist, 120s));
+  expect_the_references_cache();
+}
+
+}  // namespace
+}  // namespace ferry::simulator
