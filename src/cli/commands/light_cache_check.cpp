@@ -10,6 +10,7 @@ namespace {
 
 std::shared_ptr<const Bytes> fetch_light_cache(FarmClient& farm, const pb::JobInfo& job) {
   try {
+    if (!job.has_light_cache()) throw RefusedForNow("its leader was lost before it recorded that");
     return std::make_shared<const Bytes>(FarmBlobSource::read_one(farm, job.light_cache()));
   } catch (const RefusedForNow& refusal) {
     print_note("note: the farm cannot give the job's light cache, so it is made here: {}.\n",

@@ -383,7 +383,7 @@ void JobBoard::forget(uint32_t number) {
   // A job that was restarted, or taken back from the workers, may share its key with a later one.
   const auto keyed = numbers_by_key_.find(record.request_key());
   if (keyed != numbers_by_key_.end() && keyed->second == number) numbers_by_key_.erase(keyed);
-  shots_.remove(record);
+  shots_.remove(jobs_.at(number).intended());
   list_.remove(jobs_.at(number).id());
   open_.forget(number);
   jobs_.erase(number);

@@ -120,13 +120,15 @@ void Job::hold_light_cache() {
     light_cache_ = context_.holds.hold_shot({*id}, record().transient());
 }
 
-// The frame need not wait for etcd. A leader that does not find the cache there makes the same.
+// The frame does not wait for etcd. So a new leader may find a job that has samples, or even all of
+// them, and no cache. It makes the same cache again if that job needs tracing.
 void Job::take_light_cache(const pb::BlobRef& cache) {
   if (!intended().has_light_cache()) {
-    if (is_ending()) return;
+    if (!needs_tracing()) return;
     *intend().mutable_light_cache() = cache;
     intend().set_trained_at(context_.runtime.unix_seconds());
     hold_light_cache();
+    save();
   } else if (cache.id() != intended().light_cache().id()) {
     return end(pb::JobRecord::FAILED,
                "its light cache was lost, and came out differently when it was made again; a "

@@ -15,6 +15,7 @@ class CellLayout {
   static constexpr uint32_t kLight = 4;
   static constexpr uint32_t kSlots = 7;
   static constexpr uint32_t kMostSlots = LightGroups::kMost + 1;
+  static constexpr uint32_t kLeastPaths = 8;  // No cell of a table has had fewer.
 
   explicit CellLayout(const Shot& training);
 

@@ -29,7 +29,8 @@ LightCache::LightCache(const Shot& training, std::shared_ptr<const Bytes> bytes)
 }
 
 size_t LightCache::most_bytes(const Shot& training) {
-  const size_t cells = min<size_t>(kMostCells, training.light_cache_paths.value());
+  const size_t cells =
+      min<size_t>(kMostCells, training.light_cache_paths.value() / CellLayout::kLeastPaths);
   return bytes_for(homes_for(cells), CellLayout(training).slots());
 }
 

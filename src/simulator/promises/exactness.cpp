@@ -31,8 +31,6 @@ class Exactness final : public Promise {
  private:
   void check_light_cache(const pb::JobInfo& job, const ReferenceFilm& reference) const {
     const std::shared_ptr<const Bytes>& expected = reference.light_cache();
-    if (expected && job.progress() > 0 && job.trained_at() == 0)
-      throw Violation("job {} has samples, and no light cache", job.job());
     if (!job.has_light_cache()) return;
     if (!expected || BlobId::of(*expected).hex() != job.light_cache().id())
       throw Violation("the light cache of job {} is not the reference's", job.job());

@@ -24,9 +24,9 @@ class LightCacheFaults(CachedFarmTest):
         self.await_progress(job, 0.01)
         return job
 
-    def assert_delivers(self, job, *more):
+    def assert_delivers(self, job, *more, samples=None):
         self.ferry("wait", job, "-o", "out.exr")
-        self.assert_same_image("out.exr", self.reference("baked", *self.frame, *more))
+        self.assert_same_image("out.exr", self.reference("baked", *self.frame[:-1], samples or self.frame[-1], *more))
 
     def lose_the_cache(self, job):
         """The workers are restarted, so that none has it in memory."""
@@ -67,7 +67,7 @@ class InTheTraining(LightCacheFaults):
         self.assert_delivers(training)
         self.ferry("verify", done)
         refined = int(self.ferry("refine", done, "--spp", 6, "--detach").stdout)
-        self.assert_delivers(refined, "--seed", 1, "--spp", 6)
+        self.assert_delivers(refined, "--seed", 1, samples=6)
 
 
 class InTheFrame(LightCacheFaults):
@@ -87,4 +87,4 @@ class InTheFrame(LightCacheFaults):
 
         self.lose_the_cache(job)
         self.assertIn("nothing was taken as given", self.ferry("verify", job, "--crops", 2).stdout)
-        self.assert_delivers(int(self.ferry("refine", job, "--spp", 260, "--detach").stdout), "--spp", 260)
+        self.assert_delivers(int(self.ferry("refine", job, "--spp", 260, "--detach").stdout), samples=260)

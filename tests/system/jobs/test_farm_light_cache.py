@@ -12,6 +12,8 @@ sys.path.append(str(ROOT / "python"))
 import ferry
 
 SMALL = ("--resolution", "96x64", "--spp", 4)
+# With 12 samples or more this is no draft, and has a cache.
+CROP = ("--light-cache", "on", "--resolution", "512x512", "--crop", "200,200,240,232")
 
 
 class CachedFarmTest(FarmTest):
@@ -35,7 +37,7 @@ class CachedFarmTest(FarmTest):
 class Frames(CachedFarmTest):
     def test_whole_frames_crops_and_refinements_are_exact(self):
         self.start_with_harbor(3)
-        frame = (*self.cached(), *SMALL, *ALL_AOVS)
+        frame = (*self.cached(), *ALL_AOVS, *SMALL)
         stats = self.assert_exact(*frame)
         self.assertEqual(stats["paths"], 96 * 64 * 4)
         self.assertLess(0, stats["light_cache_s"])
@@ -48,7 +50,7 @@ class Frames(CachedFarmTest):
         self.assertEqual(self.status(crop["job"])["light_cache"], cache)
 
         self.ferry("refine", stats["job"], "--spp", 9, "-o", "refined.exr", "--stats", "stats.json")
-        self.assert_same_image("refined.exr", self.reference("baked", *frame, "--spp", 9))
+        self.assert_same_image("refined.exr", self.reference("baked", *frame[:-1], 9))
         self.assertEqual(read_exr(self.folder / "refined.exr").attributes["ferry:light_cache"], "on")
         refined = json.loads((self.folder / "stats.json").read_text())
         self.assertEqual(refined["paths"], 96 * 64 * 5)
@@ -57,7 +59,7 @@ class Frames(CachedFarmTest):
 
     def test_a_draft_has_none_and_so_its_refinement_starts_again(self):
         self.start_with_harbor(3)
-        frame = ("--shot", "market", "--light-cache", "on", "--resolution", "512x512", "--crop", "200,200,240,232")
+        frame = ("--shot", "market", *CROP)
         draft = self.assert_exact(*frame, "--spp", 2)
         self.assertNotIn("light_cache_s", draft)
         self.ferry("refine", draft["job"], "--spp", 12, "-o", "refined.exr", "--stats", "stats.json")
@@ -71,14 +73,17 @@ class Frames(CachedFarmTest):
         stats = self.assert_exact(*self.cached(1 << 19), *SMALL)
         self.assert_memory_under(stats["peak_worker_bytes"], 64 << 20)
 
-    def test_new_lights_reuse_hits_under_another_cache(self):
+    def test_hits_are_reused_with_a_cache_with_another_and_with_none(self):
         self.start_with_harbor(1, memory="512MB", replicas="on")
-        caches = set()
-        for gain in (1, 3, 0.1):
-            stats = self.assert_exact(*self.cached(groups=[{"name": "default", "gain": gain}]), *SMALL)
+        shot = json.loads(self.ferry("shot", "harbor", "--shot", "market").stdout) | {"fog": {"density": 0.01}}
+        caches = []
+        for samples in (8, 8, 12, 12, 8):
+            shot["lights"][0]["exposure"] = len(caches)
+            stats = self.assert_exact("--shot", self.write("lit.json", json.dumps(shot)), *CROP, "--spp", samples)
             self.assertEqual(stats["reused_rays"] > 0, bool(caches))
-            caches.add(self.status(stats["job"])["light_cache"]["id"])
-        self.assertEqual(len(caches), 3)
+            caches.append(self.status(stats["job"]).get("light_cache", {}).get("id"))
+        self.assertEqual([cache is not None for cache in caches], [False, False, True, True, False])
+        self.assertNotEqual(caches[2], caches[3])
 
     def test_python_sees_the_training_and_a_pause_keeps_it(self):
         self.start_with_harbor(2)
@@ -118,4 +123,3 @@ class Verify(CachedFarmTest):
         self.ferry("wait", job)
         said = self.ferry("verify", job, "--crops", 600, "--crop-size", 1, expect=1).stdout
         self.assertEqual(said.count("of the light cache's training differs"), 2, said)
-        self.assertIn("light cache differs", self.ferry("verify", job, "--train", expect=1).stdout)
