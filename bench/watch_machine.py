@@ -1,7 +1,7 @@
 """Records what the workers of this machine do, ten times a second, for where_time_goes.py.
 
 Run it on every machine of a farm once the workers are up, and stop it with SIGTERM after the frames.
-Each line of the gzipped output is JSON: the time, the machine's counters, and for each worker the
+Each line of the gzipped output is JSON: the time, the milliseconds that the host took, and for each worker the
 milliseconds of CPU time of its compute threads, its loop and its disk threads, and then the
 milliseconds for which its compute threads waited for a core. All are counted since the last line."""
 
@@ -43,21 +43,18 @@ def worker_counters(process: pathlib.Path) -> list[int]:
     return [count // 1_000_000 for count in nanoseconds]
 
 
-def machine_counters() -> list[int]:
-    """The milliseconds that the host took from this machine's cores, and the kilobytes that it sent."""
-    stolen_ticks = int((PROC / "stat").read_text().split()[8])
-    ports = [line.split() for line in (PROC / "net/dev").read_text().splitlines()[2:]]
-    sent = max(int(port[9]) for port in ports if port[0] != "lo:")
-    return [stolen_ticks * 1000 // os.sysconf("SC_CLK_TCK"), sent // 1024]
+def stolen_milliseconds() -> int:
+    """The time that the host took from this machine's cores."""
+    return int((PROC / "stat").read_text().split()[8]) * 1000 // os.sysconf("SC_CLK_TCK")
 
 
 def read_all(workers: dict[str, pathlib.Path]) -> dict[str, list[int]]:
-    counters = {MACHINE: machine_counters()}
+    counters = {MACHINE: [stolen_milliseconds()]}
     for name, process in workers.items():
         try:
             counters[name] = worker_counters(process)
         except OSError:
-            continue  # The worker has been killed.
+            continue  # The worker or one of its threads has just ended, so its last counters stand.
     return counters
 
 
@@ -71,7 +68,7 @@ def main() -> None:
     with gzip.open(out, "wt") as record:
         while True:
             time.sleep(PERIOD_S - time.time() % PERIOD_S)
-            now = read_all(workers)
+            now = before | read_all(workers)
             changes = {name: [a - b for a, b in zip(now[name], before[name], strict=True)] for name in now}
             print(json.dumps([round(time.time(), 2), changes], separators=(",", ":")), file=record)
             before = now

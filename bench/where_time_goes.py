@@ -62,7 +62,7 @@ def read_records(folder: pathlib.Path) -> dict[str, Record]:
     for file in folder.rglob("*.watch.gz"):
         with gzip.open(file, "rt") as lines:
             for time, changes in map(json.loads, lines):
-                stolen, _ = changes.pop(MACHINE)
+                stolen = changes.pop(MACHINE)[0]
                 for name, counters in changes.items():
                     record = records.setdefault(name, Record())
                     record.times.append(time)
