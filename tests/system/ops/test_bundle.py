@@ -15,7 +15,7 @@ class Bundle(FerryTest):
         return (self.folder / "dist").rename(self.folder / place)
 
     def test_runs_in_a_root_that_holds_nothing_else(self):
-        self.bundle("opt/any where")
+        bundle = self.bundle("opt/any where")
         enter = [shutil.which("unshare"), "--root", self.folder]
         if os.geteuid() != 0:
             enter.append("--map-root-user")
@@ -35,6 +35,10 @@ class Bundle(FerryTest):
         inside(*render, "-o", "inside.exr")
         self.ferry(*render, "-o", "outside.exr")
         inside("diff", "inside.exr", "outside.exr")
+
+        shutil.copytree(self.wheel_python("denoiser").parents[1], bundle / "wheels/denoiser", symlinks=True)
+        inside(*render, "--denoise", "-o", "denoised.exr")
+        self.assertIn(b"denoised.R", (self.folder / "denoised.exr").read_bytes())
 
     def test_reads_usd_once_the_script_that_it_names_has_installed_the_wheels(self):
         installed = self.wheel_python("usd").parents[1]
