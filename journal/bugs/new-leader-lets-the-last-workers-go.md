@@ -17,3 +17,5 @@ With no election, or with one a moment later, the same workers put everything ba
 **Test.** `simulator.NoticeDuringAnElection`, with stores of four speeds. With only the second cause mended, `NorDoesAStandbyLetThemGoAsItTakesOver` failed under three of four timings. With neither mended, `TheLastWorkersStoreAgainWhatTheStoreHasLost` failed for the two slower stores under all four.
 
 **Cost.** Four bytes for each held blob. The last workers no longer wait for a sky that only a transient job uses.
+
+**Attempts to break it.** An independent tester deleted all of a folder store's data and stopped four real workers while the leader was killed, was frozen, was killed twice, or was absent for 1 s and for 8 s. Everything was put back. Workers that had just been restarted, and a store that was just back from an outage, [lost the scene](last-workers-give-up-on-a-troubled-store.md), which is now fixed.

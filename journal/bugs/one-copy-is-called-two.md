@@ -20,4 +20,4 @@ A cancelled job now lists its lost tiles, and does not give them as its reason.
 **Test.** `ImageOnFullDisks` in the simulator, two cases of `JobTest`, and `test_an_image_with_one_copy_is_said_to_have_one_everywhere` of
 `system.page_truth.Farm`, which was seen to fail without the fix.
 
-**Attempts to break it.** An independent tester followed a finished job and a paused one through the loss and return of workers, with `--copies 3`, with two failure domains, with a store that went away, and through elections. `status`, `wait` and the doctor gave the true count, or said that it was being counted, with one exception. A new leader counts a store that has gone as a copy until its own first listing has failed.
+**Attempts to break it.** An independent tester followed a finished job and a paused one through the loss and return of workers, with `--copies 3`, with two failure domains, with a store that went away, and through elections. `status`, `wait` and the doctor gave the true count, or said that it was being counted, with one exception. A new leader counts a store that has gone as a copy until its own first listing has failed. That is [now fixed](new-leader-counts-a-vanished-store.md).

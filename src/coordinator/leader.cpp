@@ -348,6 +348,7 @@ bool Leader::settle() {
 //
 // tests/simulator/leader_work_test.cpp holds a leader of the studio's size to these costs.
 void Leader::tick() {
+  store_keeper_.review_reach();
   membership_.set_needed_memory(library_.largest_geometry());
   membership_.review();
   if (!membership_.up().empty()) last_staffed_ = context_.runtime.now();

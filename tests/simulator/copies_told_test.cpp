@@ -69,5 +69,26 @@ TEST_F(StoredFarm, CountsTheStoreAsAllTheCopiesOfAnImage) {
   EXPECT_FALSE(job.short_of_copies());
 }
 
+TEST_F(StoredFarm, ANewLeaderDoesNotCountAStoreThatItHasYetToSee) {
+  scale_to(1);
+  bucket_.hangs = true;
+  restart(farm_.leader());
+  for (const Time end = timeline_.now() + 20s; timeline_.now() < end; run_for(100ms)) {
+    const pb::JobInfo job = ask_about_the_farm().jobs(0);
+    ASSERT_EQ(job.copies(), 0);
+    ASSERT_TRUE(job.counting_copies() || job.short_of_copies());
+  }
+  EXPECT_TRUE(ask_about_the_farm().jobs(0).short_of_copies());
+}
+
+TEST_F(StoredFarm, NorDoesItCallAnImageShortOfCopiesWhileASlowStoreAnswers) {
+  scale_to(1);
+  bucket_.service_time = 300ms;
+  restart(farm_.leader());
+  for (const Time end = timeline_.now() + 20s; timeline_.now() < end; run_for(100ms))
+    ASSERT_FALSE(ask_about_the_farm().jobs(0).short_of_copies());
+  EXPECT_EQ(ask_about_the_farm().jobs(0).copies(), 2);
+}
+
 }  // namespace
 }  // namespace ferry::simulator

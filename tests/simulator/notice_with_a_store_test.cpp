@@ -92,6 +92,49 @@ TEST_P(NoticeDuringAnElection, NorDoesAStandbyLetThemGoAsItTakesOver) {
 INSTANTIATE_TEST_SUITE_P(StoresOfAnySpeed, NoticeDuringAnElection,
                          testing::Values(0ms, 5ms, 20ms, 50ms));
 
+TEST_F(NoticeWithAStore, TheLastWorkersWaitForAStoreThatIsJustBackFromAnOutage) {
+  for (const auto role : {Machine::Role::kCoordinator, Machine::Role::kWorker}) {
+    for (const Machine* machine : farm_.remaining(role)) bucket_.cut_off.insert(machine->name);
+  }
+  run_for(15s);
+  lose("blobs");
+  lose("images");
+  bucket_.cut_off.clear();
+  EXPECT_TRUE(reclaim(4));
+  expect_nothing_lost();
+}
+
+TEST_F(NoticeWithAStore, TheLastWorkersWaitWhileAStoreThatHasGoneBackIsListedAgain) {
+  const std::string probe = StoreKeys::around(keys_in("blobs").front()).probe();
+  lose("blobs");
+  lose("images");
+  bucket_.remove(probe);
+  bucket_.service_time = 20ms;
+  ASSERT_TRUE(run_until([&] { return bucket_.objects().contains(probe); }, 15s));
+  run_for(50ms);
+  EXPECT_TRUE(reclaim(4));
+  expect_nothing_lost();
+}
+
+TEST_F(NoticeWithAStore, TheLastWorkersStoreWhatTheyCanThoughMostAreCutOffFromTheStore) {
+  for (size_t index = 1; index < 4; ++index) bucket_.cut_off.insert(worker(index).name);
+  run_for(2min);
+  lose("blobs");
+  reclaim(4);
+  EXPECT_FALSE(keys_in("blobs").empty());
+}
+
+TEST_F(NoticeWithAStore, TheLastWorkersWaitThoughTheyHaveOnlyJustBeenRestarted) {
+  lose("blobs");
+  lose("images");
+  for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) restart(*machine);
+  const auto has_started = [](const Machine* one) { return one->running && one->running->worker; };
+  const std::vector<Machine*> workers = farm_.remaining(Machine::Role::kWorker);
+  ASSERT_TRUE(run_until([&] { return std::ranges::all_of(workers, has_started); }, 5s));
+  EXPECT_TRUE(reclaim(4));
+  expect_nothing_lost();
+}
+
 TEST_F(NoticeWithAStore, LastCopiesAreHandedOverIfTheStoreIsTooSlowToSearch) {
   lose("blobs");
   lose("images");

@@ -41,6 +41,8 @@ class StoreCatalog {
 
   // Whether the blobs have been listed. Until then the store may have any.
   bool is_listed() const { return blobs_listed_ > 0; }
+  // Whether no listing of this leader's has had an answer, so the store may well be gone.
+  bool is_unheard() const { return exists() && last_page == Instant{}; }
   bool are_images_listed() const { return images_listed_ > 0; }
   // A store may come back from an outage with older contents, as from a replica.
   void note_outage() { last_outage_ = begin_look(); }

@@ -166,7 +166,8 @@ std::string Drainer::need_for(WorkerNumber worker) {
   if (has_an_heir && records_.relies_on(worker))
     return "its copies of the farm's records are still to be handed over";
   if (membership_[worker].unreported_below > 0) return "it has yet to say all that it has";
-  if (!has_an_heir && !context_.store.is_listed()) return "the store is being listed";
+  if (!has_an_heir && (!context_.store.is_listed() || context_.store.is_out_of_reach))
+    return "the store is being listed";
   // Reports leave out the jobs' shots and the blobs of incomplete regions.
   const std::optional<size_t> blobs = blobs_.count_relying_on(worker);
   if (!blobs) return "its copies are being counted";

@@ -148,8 +148,10 @@ void KeptImage::describe_copies(pb::JobInfo& info) const {
     counted_at_ = membership_.copies_revision();
   }
   info.set_copies(copies_.value_or(0));
-  info.set_counting_copies(counted_at_ != membership_.copies_revision() || !may_repair());
-  info.set_short_of_copies(copies_ && may_repair() &&
+  const bool is_unsure = !may_repair() || (is_stored() && context_.store.is_unheard() &&
+                                           !context_.store.link().cannot_list());
+  info.set_counting_copies(counted_at_ != membership_.copies_revision() || is_unsure);
+  info.set_short_of_copies(copies_ && !is_unsure &&
                            *copies_ < max(2U, membership_.wanted_copies()));
 }
 

@@ -27,6 +27,15 @@ pb::Response Membership::take_roll(const pb::TakeRoll& roll) {
 void Membership::begin_departure(Member& member) {
   member.needed_for.reset();
   member.departure = context_.store.begin_look();
+  member.departed_at = context_.runtime.now();
+}
+
+// A store that is in trouble is the likeliest to have lost something, so a released worker gives up
+// only on one that cannot be listed. Nor does it do so at once: the store may be back unnoticed,
+// and the worker may be about to be up.
+bool Membership::awaits_the_store(const Member& member) const {
+  return has_a_store() && ((member.is_up() && !context_.store.link().cannot_list()) ||
+                           last_review_ - member.departed_at < kLeastSilence);
 }
 
 std::vector<WorkerNumber> Membership::departing() const {
@@ -38,7 +47,7 @@ std::vector<WorkerNumber> Membership::departing() const {
 
 void Membership::set_needed_for(WorkerNumber worker, std::string need) {
   Member& member = members_[worker];
-  if (member.is_drained() != need.empty() && (member.record.draining() || member.has_notice)) {
+  if (member.may_go() != need.empty() && (member.record.draining() || member.has_notice)) {
     context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
                           LogField("state", need.empty() ? "drained" : "draining"));
   }
@@ -110,8 +119,7 @@ bool Membership::judge_all() {
     if (detector_.seems_to_run(member)) member.is_released = member.has_notice && !farm.has_an_heir;
     if (std::pair(listed == Standing::kLeaving, member.is_released) != before)
       begin_departure(member);
-    if (member.is_released && !is_departing(static_cast<WorkerNumber>(member.record.number())))
-      member.needed_for = "";
+    if (member.is_released && !awaits_the_store(member)) member.needed_for = "";
   }
   return has_changed;
 }
@@ -125,7 +133,6 @@ void Membership::review() {
     review_chores();
   }
 
-  // This comes first, since a released worker is let go at once unless the store works.
   if (store_is_out_of_reach_ != context_.store.is_out_of_reach) ++copies_revision_;
   store_is_out_of_reach_ = context_.store.is_out_of_reach;
   const Spread of_the_stored = spread_of_the_stored();

@@ -80,9 +80,13 @@ void StoreKeeper::review_trouble() {
   if (!trouble.empty() && context_.store.trouble.empty())
     context_.runtime.warn("the store is in trouble: {}", trouble);
   context_.store.trouble = std::move(trouble);
-  context_.store.is_out_of_reach = context_.store.link().cannot_list() ||
-                                   context_.store.is_unseen_since_an_outage() ||
-                                   context_.store.is_too_slow_for_notices;
+}
+
+void StoreKeeper::review_reach() {
+  StoreCatalog& store = context_.store;
+  store.is_out_of_reach =
+      store.exists() && (store.is_unheard() || store.link().cannot_list() ||
+                         store.is_unseen_since_an_outage() || store.is_too_slow_for_notices);
 }
 
 }  // namespace ferry

@@ -17,6 +17,8 @@ class StoreKeeper {
   // Call it once a tick, once all that etcd has is held. A restored farm may not collect until it
   // knows which copies it must disown, or it could keep one of those and delete the other.
   void review(bool may_collect);
+  // Decides whether the store's copies count. Call it first in every tick.
+  void review_reach();
 
  private:
   void mark();
