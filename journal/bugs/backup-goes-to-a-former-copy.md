@@ -27,4 +27,4 @@ If the leader and most of the workers that are up have the former copy, then tha
 
 **Cost.** Up to five reads of each backup's records, 4 MB at a time. A leader with the right store refuses a backup if most of its readers have the wrong one.
 
-**Attempts to break it.** An independent tester made backups on real processes while the leader was killed, with workers frozen or just killed, with no worker, and with the leader or the standby on a former copy. Each was in the store or exited 75, but for one. With the leader and one of three workers on the former copy, and the other two workers frozen, the backup was acknowledged and was only in that copy. The only worker that was up shared the leader's mistake, and no standby is asked while a worker is up.
+**Attempts to break it.** An independent tester made backups on real processes while the leader was killed, with workers frozen or just killed, with no worker, and with the leader or the standby on a former copy. Each was in the store or exited 75, but for one. With the leader and one of three workers on the former copy, and the other two workers frozen, the backup was acknowledged and was only in that copy. The only worker that was up shared the leader's mistake, and no standby is asked while a worker is up. That is [now fixed](backup-follows-most-workers-astray.md).

@@ -52,6 +52,27 @@ TEST_F(BackupReaders, OneWorkerThatSharesTheLeadersFormerCopyIsOutvoted) {
   EXPECT_EQ(backups_in(former_), 0);
 }
 
+TEST_F(BackupReaders, AStandbyStopsALeaderThatSharesItsFormerCopyWithEveryWorkerThatIsUp) {
+  ASSERT_GT(coordinators().size(), 1);
+  Machine* const wrong = coordinators()[0];
+  give_the_former_copy({&worker(0), wrong});
+  while (&farm_.leader() != wrong) {
+    restart(farm_.leader());
+    run_for(10s);
+  }
+  for (size_t index = 1; index < 4; ++index) farm_.crash(worker(index), Farm::Crash::kKill);
+  run_for(5s);
+  EXPECT_THAT(back_up(), HasSubstr("former copy"));
+  EXPECT_EQ(backups_in(former_), 0);
+}
+
+TEST_F(BackupReaders, OneWorkerStopsALoneLeaderThatSharesItsFormerCopyWithAllTheOthers) {
+  while (coordinators().size() > 1) farm_.lose(*coordinators()[1]);
+  give_the_former_copy({&worker(0), &worker(1), &worker(2), coordinators()[0]});
+  EXPECT_THAT(back_up(), HasSubstr("former copy"));
+  EXPECT_EQ(backups_in(former_), 0);
+}
+
 TEST_F(BackupReaders, OneWorkerOnAFormerCopyAndOneThatIsCutOffStopNoBackup) {
   give_the_former_copy({&worker(0)});
   bucket_.cut_off = {worker(1).name};

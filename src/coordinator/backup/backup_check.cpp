@@ -11,36 +11,54 @@ constexpr size_t kMostBackupReaders = 5;
 
 // One round of calls to the readers.
 struct BackupCheck::Poll {
+  struct Votes {
+    size_t asked = 0;
+    size_t found = 0;
+    size_t missed = 0;
+    size_t failed = 0;
+
+    size_t may_miss() const { return asked - found - failed; }
+    bool are_in() const { return may_miss() == missed; }
+  };
+
   ObjectStore::Entry backup;
   Instant until;  // No further round begins after this.
   Verdict verdict;
-  size_t unanswered = 0;
-  size_t finders = 0;
+  Votes workers;
+  Votes standbys;
   std::vector<std::string> missers;
   std::string failure = "no worker is up, and no other coordinator; start one of either";
 
-  bool has_passed() const { return finders > 0 && finders >= missers.size() + unanswered; }
+  bool has_passed() const {
+    return (workers.asked > 0 ? workers : standbys).found > 0 && standbys.may_miss() == 0 &&
+           workers.may_miss() <= (standbys.found > 0 ? workers.found : 0);
+  }
+  bool is_over() const { return has_passed() || (workers.are_in() && standbys.are_in()); }
 };
 
 void BackupCheck::hear(const pb::TakeRoll& roll) {
-  if (!roll.standby().empty() && standbys_.size() < kMostBackupReaders)
-    standbys_.insert(roll.standby());
+  const Instant now = context_.runtime.now();
+  std::erase_if(standbys_, [&](const auto& entry) { return now - entry.second >= kMostSilence; });
+  if (!roll.standby().empty() &&
+      (standbys_.size() < kMostBackupReaders || standbys_.contains(roll.standby())))
+    standbys_[roll.standby()] = now;
 }
 
+// A new leader first gives the standbys time to be heard.
 void BackupCheck::check(const ObjectStore::Entry& backup, Verdict verdict) {
-  ask(backup, context_.runtime.now() + kLeastSilence, verdict);
+  const Instant now = context_.runtime.now();
+  if (!standbys_.empty() || now - elected_at_ >= kReportingTime)
+    return ask(backup, now + kLeastSilence, verdict);
+  context_.runtime.after(kUpkeepPeriod,
+                         lifetime_.guard([this, backup, verdict] { check(backup, verdict); }));
 }
 
 // The workers are drawn at random, from those that are able to read if there are any.
-std::map<Address, std::string> BackupCheck::choose_readers() {
+std::map<Address, std::string> BackupCheck::choose_workers() {
   std::map<Address, std::string> readers;
   std::vector<WorkerNumber> workers = membership_.up();
   const auto cannot_read = [&](WorkerNumber one) { return membership_[one].cannot_read_store; };
-  if (workers.empty()) {
-    for (const Address& standby : standbys_) readers[standby] = "the coordinator at " + standby;
-  } else if (!std::ranges::all_of(workers, cannot_read)) {
-    std::erase_if(workers, cannot_read);
-  }
+  if (!std::ranges::all_of(workers, cannot_read)) std::erase_if(workers, cannot_read);
   for (; !workers.empty() && readers.size() < kMostBackupReaders; workers.pop_back()) {
     std::swap(workers.back(), workers[context_.runtime.random() % workers.size()]);
     const pb::WorkerRecord& record = membership_[workers.back()].record;
@@ -49,29 +67,43 @@ std::map<Address, std::string> BackupCheck::choose_readers() {
   return readers;
 }
 
+std::map<Address, std::string> BackupCheck::choose_standbys() const {
+  std::map<Address, std::string> readers;
+  for (const auto& [address, last_heard] : standbys_) {
+    if (context_.runtime.now() - last_heard < kLeastSilence)
+      readers[address] = "the coordinator at " + address;
+  }
+  return readers;
+}
+
 void BackupCheck::ask(const ObjectStore::Entry& backup, Instant until, const Verdict& verdict) {
-  const std::map<Address, std::string> readers = choose_readers();
-  const auto poll = std::make_shared<Poll>(Poll{backup, until, verdict, readers.size()});
-  if (readers.empty()) return conclude(*poll);
+  const std::map<Address, std::string> workers = choose_workers();
+  const std::map<Address, std::string> standbys = choose_standbys();
+  const auto poll =
+      std::make_shared<Poll>(Poll{backup, until, verdict, {workers.size()}, {standbys.size()}});
+  if (poll->is_over()) return conclude(*poll);
   pb::Request request;
   request.mutable_read_backup()->set_store(context_.farm.store());
   request.mutable_read_backup()->set_key(backup.key);
   request.mutable_read_backup()->set_bytes(backup.bytes);
-  for (const auto& reader : readers) {
-    const auto count = [this, poll, name = reader.second](const pb::Response& response) {
-      if (poll->has_passed()) return;
-      --poll->unanswered;
+  const auto call = [&](const Address& address, const std::string& name, Poll::Votes* votes) {
+    const auto count = [this, poll, name, votes](const pb::Response& response) {
+      if (poll->is_over()) return;
       if (response.error().empty()) {
-        ++poll->finders;
+        ++votes->found;
       } else if (response.lacks_backup()) {
+        ++votes->missed;
         poll->missers.push_back(name);
       } else {
+        ++votes->failed;
         poll->failure = fmt::format("{:.500} (says {})", response.error(), name);
       }
-      if (poll->has_passed() || poll->unanswered == 0) conclude(*poll);
+      if (poll->is_over()) conclude(*poll);
     };
-    context_.endpoint.call(reader.first, request, kMostSilence, lifetime_.guard(count));
-  }
+    context_.endpoint.call(address, request, kMostSilence, lifetime_.guard(count));
+  };
+  for (const auto& [address, name] : workers) call(address, name, &poll->workers);
+  for (const auto& [address, name] : standbys) call(address, name, &poll->standbys);
 }
 
 void BackupCheck::conclude(const Poll& poll) {

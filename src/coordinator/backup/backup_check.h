@@ -8,8 +8,9 @@ namespace ferry {
 // Has other nodes read a backup before it is acknowledged. A former copy of the store has the
 // marker and all the data, so a leader cannot tell by itself that it has put a backup there.
 //
-// A few of the workers read it, or the standby coordinators if no worker is up. It passes if one of
-// them finds it whole, and no more of them miss it than find it. A node that fails has no vote.
+// The standby coordinators read it, and a few of the workers. A worker must find it whole, or a
+// standby if no worker is up, and no standby may miss it. Workers that miss it are overruled only
+// by a standby and as many workers that find it. A node that fails has no vote.
 class BackupCheck {
  public:
   // It is given the reason why the backup did not pass, or an empty string.
@@ -25,14 +26,16 @@ class BackupCheck {
  private:
   struct Poll;
 
-  // Returns their names, by address.
-  std::map<Address, std::string> choose_readers();
+  // These return the readers' names, by address.
+  std::map<Address, std::string> choose_workers();
+  std::map<Address, std::string> choose_standbys() const;
   void ask(const ObjectStore::Entry& backup, Instant until, const Verdict& verdict);
   void conclude(const Poll& poll);
 
   LeaderContext& context_;
   const Membership& membership_;
-  std::set<Address> standbys_;  // Those that have been heard in this term.
+  const Instant elected_at_ = context_.runtime.now();
+  std::map<Address, Instant> standbys_;  // When each was last heard.
   Lifetime lifetime_;
 };
 
