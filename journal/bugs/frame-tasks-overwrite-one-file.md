@@ -18,4 +18,4 @@ A folder that exists as it is written used to keep its name always. A script tha
 
 **Cost.** A name such as `a%d.exr` can no longer be written as it stands. Common names with these marks, such as `take#2`, `icon@2x` and `my%20dog`, are still text.
 
-**Attempts to break it.** An independent tester gave 37 names to `render` with whole, negative and fractional frames, and patterns to `submit`, `--stats`, `bake`, `wait`, `preview` and `refine`. Every listed form gave each frame its own file, or exited 2 for want of a frame. Names that are taken for text still give separate tasks one file, as any plain name does: `f_%dbeauty.exr`, `f@.exr`, `f$Fa.exr`, `$N`, `${FRAME}`, `{frame}`, and a folder named `#` that exists.
+**Attempts to break it.** An independent tester gave 37 names to `render` with whole, negative and fractional frames, and patterns to `submit`, `--stats`, `bake`, `wait`, `preview` and `refine`. Every listed form gave each frame its own file, or exited 2 for want of a frame. Names that are taken for text still give separate tasks one file, as any plain name does: `f_%dbeauty.exr`, `f@.exr`, `f$Fa.exr`, `$N`, `${FRAME}`, `{frame}`, and a folder named `#` that exists. `$N`, `${FRAME}` and `{frame}` are [now patterns](more-frame-patterns-are-text.md).

@@ -20,7 +20,7 @@ class FramePlaceReader {
     const char mark = text_[at_++];
     const bool is_place = ((mark == '#' || mark == '@') && read_run(mark)) ||
                           (mark == '%' && read_printf()) || (mark == '$' && read_variable()) ||
-                          (mark == '<' && read_tag());
+                          (mark == '<' && read_tag()) || (mark == '{' && read_field());
     if (!is_place) return std::nullopt;
     place_.length = at_ - place_.start;
     return place_;
@@ -59,16 +59,27 @@ class FramePlaceReader {
   // Other variables, such as $FPS, start in the same way.
   bool read_variable() {
     const bool has_braces = take("{");
-    if (!take("FF") && !take("F")) return false;
+    if (!take_frame() && !take("FF") && !take("F") && !take("N")) return false;
     place_.digits = take_number();
     return has_braces ? take("}") : place_.digits > 0 || std::isalpha(next()) == 0;
   }
 
   bool read_tag() {
-    if (!take("frame") && !take("Frame") && !take("FF") && !take("F") && !take("f")) return false;
+    if (!take_frame() && !take("FF") && !take("F") && !take("f")) return false;
     place_.digits = take_number();
     return take(">");
   }
+
+  // As in Python: {frame}, {frame:04d} and {frame:04}.
+  bool read_field() {
+    if (!take_frame()) return false;
+    const bool has_a_format = take(":");
+    place_.digits = take_number();
+    if (has_a_format) take("d");
+    return take("}");
+  }
+
+  bool take_frame() { return take("frame") || take("Frame") || take("FRAME"); }
 
   // It is zero outside the text.
   unsigned char byte_at(size_t index) const { return index < text_.size() ? text_[index] : 0; }

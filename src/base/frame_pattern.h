@@ -9,8 +9,9 @@ namespace ferry {
 // A file's name or path with places for a frame's number, as other renderers and compositors write
 // them. Any text is a valid pattern, and whatever is not one of these stays as it is:
 //
-//     Four digits        ####   @@@@   %04d   $F4   ${F4}   <F4>   <frame4>
-//     No padding         #      @      %d     $F    ${F}    <F>    <frame>   $FF   <FF>   %g
+//     Four digits        ####   @@@@   %04d   $F4   ${F4}   <F4>   <frame4>   {frame:04d}
+//     No padding         #      @      %d     $F    ${F}    <F>    <frame>    {frame}
+//                        %g     $FF    <FF>   $N    ${FRAME}
 //     With two decimals  ####.##       %07.2f
 //
 // Different frames always give different names, because a fractional frame keeps all its decimals.

@@ -37,6 +37,15 @@ TEST(FramePattern, EachRenderersFormGivesTheSameNumber) {
   }
 }
 
+TEST(FramePattern, FarmManagersAndScriptsFormsGiveItToo) {
+  for (const char* place : {"$N", "${N}", "$FRAME", "${FRAME}", "${frame}", "{frame}", "<FRAME>"})
+    EXPECT_EQ(names_at(place, {7, 7.5}), "f_7.e f_7.5.e ") << place;
+  for (const char* place : {"$N4", "${FRAME4}", "{frame4}", "{frame:04d}", "{Frame:04}"})
+    EXPECT_EQ(names_at(place, {7, -7}), "f_0007.e f_-007.e ") << place;
+  for (const char* name : {"$NAME", "$NFRAMES", "$FRAMES", "{frames}", "{frame", "{f}", "{}"})
+    EXPECT_FALSE(FramePattern(name).has_place()) << name;
+}
+
 TEST(FramePattern, NoTwoFramesShareAName) {
   using Limits = std::numeric_limits<double>;
   const std::set<double> frames = {0,

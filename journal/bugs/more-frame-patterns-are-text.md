@@ -1,0 +1,17 @@
+# `$N`, `${FRAME}` and `{frame}` were text, so tasks overwrote one file
+
+**Status:** fixed. **Kind:** lost work. **Reproductions:** its tests.
+
+**How it showed.** Each task of a farm manager exited 0, and replaced the file that was named `f.${FRAME}.exr`.
+
+**Found by.** An independent tester of [frame patterns](frame-tasks-overwrite-one-file.md).
+
+**Cause.** `FramePattern` did not know these forms.
+
+**Fix.** It reads them, with their padded forms such as `$N4` and `{frame:04d}`. Houdini's `$N` counts from 1 within a range, but a task of one frame would then always write 1, so here it is the frame's number.
+
+**Test.** `base.FramePattern.FarmManagersAndScriptsFormsGiveItToo`, which was seen to fail without the fix.
+
+**Cost.** A name with one of these forms can no longer be written as it stands.
+
+**Attempts to break it.** None yet by anyone but its author.
