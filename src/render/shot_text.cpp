@@ -30,7 +30,9 @@ Shot parse_scene_shot(const NamedShot& named) {
     throw BadInput("{}: names the file {}, but a scene must bring its own images", source,
                    as_plain_text(image));
   });
-  set_up_axis(shot, shot.up_axis ? *shot.up_axis : guess_up_axis(shot));
+  // With no axis, a shot is laid over the scene just as the release that baked it did.
+  if (const std::optional<UpAxis> axis = shot.up_axis ? shot.up_axis : guess_up_axis(shot))
+    set_up_axis(shot, *axis);
   return shot;
 }
 
@@ -117,6 +119,7 @@ LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
   }
   check_shutter(laying, below, laid.shot);
   refuse_shown_stand_ins(below, laid.shot, source_);
+  refuse_controls_in_fog(below, laid.shot, source_);
   if (was_baked_with_drifts(below)) laid.shot.shutter_range = below.shutter_range;
   laid.shot.source_choices = std::move(below.source_choices);
   laid.origins.resize(laying.wants_origins ? laid.shot.lights.size() : 0);

@@ -40,4 +40,28 @@ void refuse_shown_stand_ins(const Shot& scenes, const Shot& shot, const std::str
   }
 }
 
+void refuse_controls_in_fog(const Shot& scenes, const Shot& shot, const std::string& source) {
+  if (shot.fog.density == 0) return;
+  std::map<std::string_view, std::string_view> controls;  // By their lights' names.
+  for (std::string_view choice : scenes.source_choices) {
+    if (!choice.starts_with(kFogChoice)) continue;
+    choice.remove_prefix(kFogChoice.size());
+    const std::string_view control = choice.substr(0, choice.find(' '));
+    controls.emplace(choice.substr(std::min(control.size() + 1, choice.size())), control);
+  }
+  const auto check = [&](std::string_view name) {
+    const auto found = controls.find(name);
+    if (found == controls.end()) return;
+    throw BadInput(
+        "{0}: has fog, in which Ferry would ignore the {1:.200} of {2:.200}. To go on all the "
+        "same, "
+        "read the file again with --allow {1:.200}. A light's \"illuminates\": [\"!fog\"] keeps "
+        "it out of the fog",
+        source, as_plain_text(found->second),
+        name.empty() ? "the render settings" : as_plain_text(name));
+  };
+  check("");
+  for (const Light& light : shot.lights) check(light.name);
+}
+
 }  // namespace ferry

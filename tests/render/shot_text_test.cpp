@@ -77,8 +77,6 @@ TEST(ShotText, ASceneThatStatesNoAxisIsJudgedByItsCameraAndItsSky) {
   };
   EXPECT_TRUE(fog_rises_along_z({4, -9, 3}, {0, 0, 1}));
   EXPECT_TRUE(fog_rises_along_z({1, -1, 9}, {0, 0, 1}));
-  EXPECT_TRUE(fog_rises_along_z({0, -9, 0}, {0, 0, 1}));
-  EXPECT_TRUE(fog_rises_along_z({0, -9, 3}, {0, 0, 1}));
   EXPECT_TRUE(fog_rises_along_z({4, -9, 3}, {0.1, 0, 1}));
   EXPECT_FALSE(fog_rises_along_z({4, 3, 9}, {0, 1, 0}));
   EXPECT_FALSE(fog_rises_along_z({0, -3, 9}, {0, 1, 0}));
@@ -92,6 +90,23 @@ TEST(ShotText, ASceneThatStatesNoAxisIsJudgedByItsCameraAndItsSky) {
   const EnvironmentLight sky{.image = "blob:" + BlobId::of(bytes_of("sky")).hex(),
                              .to_world = {{-1, 0, 0}, {0, 0, 1}, {0, 1, 0}}};
   EXPECT_TRUE(fog_rises_along_z({0, -3, 9}, {0, 1, 0}, {{.source = sky}}));
+  EXPECT_TRUE(fog_rises_along_z({0, -9, 3}, {0, 0, 1}, {{.source = sky}}));
+}
+
+// Each of these cameras looks steeply up in a Y-up world, and is a front view of a Z-up one.
+TEST(ShotText, ASceneWhoseCameraSuitsBothAxesTakesAShotAsItsReleaseDid) {
+  for (const Vec3d position : {Vec3d{0, -9, 0}, Vec3d{0, -9, 3}, Vec3d{0, -9, 8}}) {
+    const Vec3d up = normalize(Vec3d{0, position.z, -position.y});
+    const Shot scenes{.camera = {.position = position, .look_at = {}, .up = up}};
+    const Shot shot = laid(R"({"camera": {"position": [4, -9, 2], "look_at": [0, 0, 1]},
+                               "fog": {"density": 0.1},
+                               "lights": [{"type": "distant", "irradiance": 1}]})",
+                           scenes);
+    EXPECT_EQ(shot.fog.up, (Vec3d{0, 1, 0}));
+    EXPECT_EQ(std::get<DistantLight>(shot.lights[0].source).direction, (Vec3d{0, -1, 0}));
+    EXPECT_EQ(shot.camera.up, up);
+    EXPECT_EQ(laid(R"({"up_axis": "z"})", scenes).fog.up, (Vec3d{0, 0, 1}));
+  }
 }
 
 TEST(ShotText, TwinsThatWerePrintedWithNoIdsFollowTheSceneThoughOneIsDeleted) {

@@ -178,7 +178,7 @@ UpAxis up_axis_by_camera(const Shot& shot, Vec3d look_at_up) {
   const Vec3d forward = normalize(shot.camera.look_at - shot.camera.position);
   if (up.y > kCosineAlong) return UpAxis::kY;
   if (up.z > kCosineAlong && forward.y > -kCosineAlong) return UpAxis::kZ;
-  return guess_up_axis(shot);
+  return guess_up_axis(shot).value_or(UpAxis::kY);
 }
 
 }  // namespace

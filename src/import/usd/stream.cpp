@@ -149,7 +149,11 @@ class StreamReader {
     if (!what) fields["what"].fail("\"{:.40}\" is not known", kind);
     const std::string text = fields["text"].text();
     const std::string name = fields["name"].text_or("");
-    if (fields["is_unseen"].boolean_or(false) && !warnings_.allows(*what, name)) {
+    if (fields["is_only_in_fog"].boolean_or(false) && !warnings_.allows(*what, name)) {
+      const bool is_of_a_light = *what == Unsupported::kLights;
+      stand_ins_.insert(std::string(kFogChoice) + name + " " +
+                        (is_of_a_light ? fields["place"].text() : ""));
+    } else if (fields["is_unseen"].boolean_or(false) && !warnings_.allows(*what, name)) {
       warnings_.warn(record.place(), text + ", but only where no ray sees it");
       stand_ins_.insert(std::string(kStandInChoice) + kind);
     } else {

@@ -239,7 +239,8 @@ std::string printed_shot(Shot shot, const std::string& name) {
   shot.fog_is_an_object = true;
   if (shot.up_axis == UpAxis::kY) shot.up_axis.reset();
   std::erase_if(shot.source_choices, [](const std::string& choice) {
-    return choice == kDriftChoice || choice.starts_with(kStandInChoice);
+    return choice == kDriftChoice || choice.starts_with(kStandInChoice) ||
+           choice.starts_with(kFogChoice);
   });
   if (is_animated) shot.idle_lights.clear();
   std::string text = shot_to_file_text(shot);

@@ -329,7 +329,8 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   InheritedLists inherited(document, place, extras.has_whole_lists, shot);
   const std::optional<double> shutter = read_settings(document, place, shot);
   inherited.put_under(shot, source);
-  keep_horizon(inherited_camera, axis, member(document, "camera"), shot.camera);
+  if (defaults.up_axis)
+    keep_horizon(inherited_camera, axis, member(document, "camera"), shot.camera);
   if (shutter) shorten_shutter(document, *shutter, shot);
   if (document.contains("lights")) shot.lights = std::move(lights);
 

@@ -41,7 +41,8 @@ bool has_a_facing(const AreaLight& area) {
 
 // A camera's horizon is square to the axis. Many cameras suit both axes. One that is ordinary in a
 // Y-up world, being nearly level and not looking steeply upward, keeps the +y that it always had.
-UpAxis guess_up_axis(const Shot& shot) {
+// One that looks steeply up y is also a front view of a Z-up world, and tells nothing.
+std::optional<UpAxis> guess_up_axis(const Shot& shot) {
   constexpr double kSineOfASlightTilt = 0.26;
   constexpr double kLeastTop = 0.1;
   if (!has_a_view(shot.camera)) return UpAxis::kY;
@@ -58,6 +59,7 @@ UpAxis guess_up_axis(const Shot& shot) {
   if (suits_y && view.forward.y < kCosineOf45Degrees) return UpAxis::kY;
   const bool is_level_about_z = roll_about_z < kSineOfALevelRoll && view.up.z > kLeastTop;
   const bool seems_z = view.up.z > std::abs(view.up.y) && view.forward.z < kSineOfASlightTilt;
+  if (suits_y && seems_z) return std::nullopt;
   return (is_level_about_z && !suits_y) || seems_z ? UpAxis::kZ : UpAxis::kY;
 }
 

@@ -13,8 +13,9 @@ inline Vec3d zenith_of(UpAxis axis) { return axis == UpAxis::kZ ? Vec3d{0, 0, 1}
 inline UpAxis up_axis_of(const Shot& shot) { return shot.up_axis.value_or(UpAxis::kY); }
 
 // The axis of a scene's shot that states none, by its camera and its sky. It is +y unless those
-// show otherwise. A bake leaves out +y where this gives it, so the rule must never change.
-UpAxis guess_up_axis(const Shot& shot);
+// show otherwise, and nothing if either axis is as likely. A bake leaves out +y where this gives
+// it, so that part of the rule must never change.
+std::optional<UpAxis> guess_up_axis(const Shot& shot);
 
 // Also turns the values that have no effect yet: those of a fog with no density, and of a sky with
 // no image.

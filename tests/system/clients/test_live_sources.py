@@ -170,6 +170,17 @@ class Stages(FollowingTest, UsdTest):
         self.open_live(self.stage(square("card"), metadata=f"subLayers = [@./{name}@]"))
         self.assert_follows("the layer", lambda: self.layer(name, prim("DomeLight", "sky", "float inputs:intensity = 2")))
 
+    def test_a_clip_that_comes_to_hide_another(self):
+        def clip(folder, grey):
+            self.layer(f"{folder}/clip.usda", prim("Mesh", "card", f"color3f[] primvars:displayColor.timeSamples = {{0: [{(grey,) * 3}]}}"))
+
+        folders = os.pathsep.join(str(self.folder / name) for name in ("show", "library"))
+        self.enterContext(unittest.mock.patch.dict(os.environ, PXR_AR_DEFAULT_SEARCH_PATH=folders))
+        clip("library", 0.5)
+        clips = 'clips = {dictionary default = {asset[] assetPaths = [@clip.usda@]\nstring primPath = "/card"\ndouble2[] active = [(0, 0)]}}'
+        self.open_live(self.stage(SKY, square("card", 3, 1, "color3f[] primvars:displayColor").replace("(\n", f"(\n{clips}\n", 1)))
+        self.assert_follows("the show's own clip", lambda: clip("show", 0.1))
+
     def test_files_that_come_to_hide_others_on_the_search_path(self):
         def glow(folder, value):
             node = element("surface_unlit", "glow", "surfaceshader", port("emission_color", "color3", value=f"{value}, 0, 0"))

@@ -40,6 +40,20 @@ class Depths(EffortTest):
             with self.subTest(name):
                 self.assertEqual(self.changes(low, prim("Xform", "group", f"int primvars:{name} = {depth}", prim("Cube", "box"))), expected)
 
+    def test_a_products_own_numbers_overrule_the_settings(self):
+        usual = arnold(AA_samples=3, GI_total_depth=4)
+        for bodies, expected in (
+            ([arnold(AA_samples=5, GI_total_depth=12)], {"spp": 25, "bounces": 13}),
+            ([stating("arnold:", AA_samples=2)], {"spp": 4, "bounces": 5}),
+            ([stating("karma:global:", pathtracedsamples=200)], {"spp": 200, "bounces": 5}),
+            ([stating("ri:integrator:PxrPathTracer:", maxIndirectBounces=12)], {"spp": 9, "bounces": 13}),
+            ([arnold(AA_samples=2), arnold(GI_total_depth=12)], {"spp": 9, "bounces": 13}),
+        ):
+            with self.subTest(bodies):
+                products = [prim("RenderProduct", f"p{i}", body) for i, body in enumerate(bodies)]
+                paths = ", ".join(f"</p{i}>" for i in range(len(bodies)))
+                self.assertEqual(self.changes(settings(usual, f"rel products = [{paths}]"), *products), expected)
+
     def test_deep_glass_is_as_clear_as_the_stage_asks(self):
         surface = 'uniform token info:id = "ND_standard_surface_surfaceshader"\nfloat inputs:transmission = 1\nfloat inputs:specular_roughness = 0'
         glass = prim("Material", "g", "token outputs:mtlx:surface.connect = </g/s.outputs:out>", prim("Shader", "s", surface, "token outputs:out"))

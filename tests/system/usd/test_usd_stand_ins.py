@@ -39,6 +39,32 @@ class Shots(FrontTest):
         self.ferry(*self.render(self.front(SKY, card("helper", UNSEEN)), ("/helper", True)))
 
 
+class Fog(FrontTest):
+    def render(self, scene, **keys):
+        shot = self.write("shot.json", json.dumps({"fog": {"density": 0.1}} | keys))
+        return ["render", scene, "--shot", shot, "--spp", 1, "--resolution", "8x8", "-o", "out.exr"]
+
+    def stage(self, control, *prims):
+        return self.front(SKY, card("wall"), prim("SphereLight", "lamp", control), *prims)
+
+    def test_a_control_of_volumes_is_refused_once_a_shot_has_fog(self):
+        for kind, name, value in (("float", "arnold:volume", 0), ("float", "arnold:volume", 0.5), ("bool", "arnold:cast_volumetric_shadows", 0)):
+            stage = self.stage(f"{kind} primvars:{name} = {value}")
+            self.assert_fails(self.render(stage), f"{name} of /lamp", f"--allow {name}")
+            self.ferry(*self.render(stage), "--allow", name)
+        self.ferry("bake", stage, "-o", "baked")
+        self.assert_fails(self.render("baked"), "of /lamp")
+        settings = prim("RenderSettings", "settings", "int arnold:global:GI_volume_samples = 0")
+        self.assert_fails(self.render(self.stage("", settings)), "arnold:GI_volume_samples of the render settings")
+
+    def test_it_passes_with_no_fog_or_without_its_light(self):
+        stage = self.stage("float primvars:arnold:volume = 0")
+        self.assertNotIn("source_choices", self.shot(stage))
+        self.ferry(*self.render(stage, fog={}))
+        self.ferry(*self.render(stage, lights={"/lamp": None}))
+        self.ferry(*self.render(self.stage("float primvars:arnold:volume = 1")))
+
+
 class Instancers(FrontTest):
     def crowd(self, masks):
         own = f'int[] primvars:arnold:visibility = {masks} (interpolation = "vertex")'

@@ -83,6 +83,15 @@ class Lights(SwitchTest):
         self.assert_refused(rig(), "lights", "arnold:exposure")
         self.shot(rig("float inputs:exposure = 2"))
 
+    def test_a_groups_normalize_and_light_group_are_refused(self):
+        for line, name, own in (
+            ("bool primvars:arnold:normalize = 1", "arnold:normalize", "bool inputs:normalize = 1"),
+            ('string primvars:arnold:aov = "key"', "arnold:aov", 'string primvars:arnold:aov = "rim"'),
+        ):
+            with self.subTest(name):
+                self.assert_refused(self.front(prim("Xform", "rig", line, lamp())), "lights", name)
+                self.shot(self.front(prim("Xform", "rig", line, lamp(own), card("wall"))))
+
     def test_arnolds_normalize_overrules_usdluxs(self):
         wide = "float inputs:width = 3"
         for value in (1, 0):

@@ -142,12 +142,12 @@ class Stream:
             self._answers[key] = self.outlet.answer(self, question)
         return self._answers[key]
 
-    def unsupported(self, place: object, kind: str, text: str, name: str = "") -> None:
+    def unsupported(self, place: object, kind: str, text: str, name: str = "", is_only_in_fog: bool = False) -> None:
         """For every place where the picture would differ from what the stage asks for. The text says what is
         asked for, and what is drawn instead. The kinds are those of ../../unsupported.h. If one control, input
         or schema is at fault, `name` is how `--allow` takes it, in the form that ../../allowance.h describes."""
         self.troubles += 1
-        self.write("unsupported", place=str(place), what=kind, text=text, name=name, is_unseen=self.is_unseen)
+        self.write("unsupported", place=str(place), what=kind, text=text, name=name, is_unseen=self.is_unseen, is_only_in_fog=is_only_in_fog)
 
     def warn(self, place, text):
         """For what leaves the picture as it is. Each text is given once, at the first place that has it."""

@@ -22,9 +22,12 @@ def _sets_in_use(prim: Usd.Prim) -> dict[str, dict[str, Any]]:
 
 
 def files_of_clips(prim: Usd.Prim) -> set[str]:
-    """Lists those of every time, since any clip may decide whether an attribute varies."""
+    """Lists those of every time, since any clip may decide whether an attribute varies. It also notes where USD searched for them in vain."""
     sets = {name: fields for name, fields in _sets_in_use(prim).items() if "assetPaths" in fields or "templateAssetPath" in fields}
     assets = [asset for name, fields in sets.items() for asset in (*Usd.ClipsAPI(prim).ComputeClipAssetPaths(name), fields.get("manifestAssetPath"))]
+    for name in {asset.path for asset in assets if asset and not asset.path.startswith(("/", "./", "../"))}:
+        for spec, _ in specs_with_clips(prim):
+            note_missing(name, spec.layer.realPath)
     return {asset.resolvedPath for asset in assets if asset and asset.resolvedPath}
 
 

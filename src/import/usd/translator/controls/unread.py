@@ -21,6 +21,7 @@ from controls.idle import (
     MOTIONS,
     MOVING,
     SETTINGS,
+    VOLUME,
 )
 from controls.rules import awaited_by, is_always_idle, rule_for_any_subject, rules_of
 
@@ -160,6 +161,8 @@ def refuse_what_waited(context: Context, is_defocused: bool) -> None:
     for subject, refusal in context.waiting_refusals:
         if subject in subjects and (subject not in MOTIONS or context.shutter().is_open):
             context.stream.unsupported(*refusal)
+        elif subject == VOLUME and awaited_by(refusal.name) == VOLUME:  # A shot may add fog.
+            context.stream.unsupported(*refusal, is_only_in_fog=True)
 
 
 def _may_move(prim: Usd.Prim) -> bool:

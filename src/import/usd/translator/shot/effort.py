@@ -5,8 +5,9 @@ and all the rays that the stage asks for. Settings may speak to several renderer
 """
 
 import dataclasses
+import itertools
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
 from pxr import Usd
@@ -67,10 +68,15 @@ class Controls:
 
 
 Keys = dict[str, float | None]
+Prims = Sequence[Usd.Prim]  # A product, if there is one, and then the settings that it overrules.
 
 
-def _arnold(context: Context, prim: Usd.Prim) -> Keys:
-    own = Controls(context, [(prim, prefix) for prefix in ("arnold:global:", "arnold:", "primvars:arnold:")])
+def _places(prims: Prims, *prefixes: str) -> list[tuple[Usd.Prim, str]]:
+    return [(prim, prefix) for prim in prims for prefix in prefixes]
+
+
+def _arnold(context: Context, prims: Prims) -> Keys:
+    own = Controls(context, _places(prims, "arnold:global:", "arnold:", "primvars:arnold:"))
     side, most = own.number("AA_samples"), own.count("AA_samples_max")
     if own.get("enable_adaptive_sampling") and most is not None:
         side = max(side or 0, most)
@@ -84,8 +90,8 @@ def _arnold(context: Context, prim: Usd.Prim) -> Keys:
     }
 
 
-def _karma(context: Context, prim: Usd.Prim) -> Keys:
-    own = Controls(context, [(prim, "karma:global:"), (prim, "karma:object:")])
+def _karma(context: Context, prims: Prims) -> Keys:
+    own = Controls(context, _places(prims, "karma:global:", "karma:object:"))
     traced, distributed = own.count("pathtracedsamples"), own.count("samplesperpixel")
     distributed = distributed and distributed * own.most_of("varianceaa_maxsamples")
     mode = "Path Traced" if str(own.get("engine")).lower() == "xpu" else own.get("convergence_mode")
@@ -103,32 +109,33 @@ def _karma(context: Context, prim: Usd.Prim) -> Keys:
     }
 
 
-def _integrator_of(context: Context, prim: Usd.Prim) -> tuple[str, list[tuple[Usd.Prim, str]]]:
+def _integrator_of(context: Context, prims: Prims) -> tuple[str, list[tuple[Usd.Prim, str]]]:
     """Returns the name of RenderMan's integrator, and where its parameters are. It may be a prim of its own."""
+    prim = prims[-1]
     link, output = prim.GetRelationship("ri:integrator"), prim.GetAttribute("outputs:ri:integrator")
     for path in (*(link.GetForwardedTargets() if link else ()), *(output.GetConnections() if output else ())):
         if target := context.stage.find(path.GetPrimPath(), needed_by=prim.GetPath()):
             return context.get(target, "info:id") or target.GetTypeName(), [(target, "inputs:ri:"), (target, "inputs:")]
-    name = str(context.get(prim, "ri:integrator:name") or PATH_TRACERS[0])
-    return name, [(prim, f"ri:integrator:{name}:"), (prim, "ri:integrator:")]
+    name = str(Controls(context, _places(prims, "ri:integrator:")).get("name") or PATH_TRACERS[0])
+    return name, _places(prims, f"ri:integrator:{name}:", "ri:integrator:")
 
 
-def _renderman(context: Context, prim: Usd.Prim) -> Keys:
-    name, places = _integrator_of(context, prim)
-    own = Controls(context, [*places, (prim, "ri:"), (prim, "ri:attributes:"), (prim, "primvars:ri:attributes:")])
+def _renderman(context: Context, prims: Prims) -> Keys:
+    name, places = _integrator_of(context, prims)
+    own = Controls(context, [*places, *_places(prims, "ri:", "ri:attributes:", "primvars:ri:attributes:")])
     keys: Keys = {"spp": max(own.count("hider:minsamples") or 0, own.count("hider:maxsamples") or 0) or None}
     if name.startswith("PxrDirectLighting"):
         return keys | dict.fromkeys(("bounces", "hair_bounces", "volume_bounces"), 1)
     if not name.startswith(PATH_TRACERS):
-        context.unsupported(prim, "outputs", f"its ri:integrator is {name}, and Ferry only traces paths", "ri:integrator")
+        context.unsupported(prims[-1], "outputs", f"its ri:integrator is {name}, and Ferry only traces paths", "ri:integrator")
     bounces = own.bounces("maxIndirectBounces", {"trace:maxdiffusedepth": 1, "trace:maxspeculardepth": 4})
     length = own.count("maxPathLength")
     clamp, is_deep = own.clamp("clampLuminance"), (own.count("clampDepth") or 0) > 2
     return keys | {"bounces": length if own.get("maxIndirectBounces") is None and length else bounces, "clamp": None if is_deep else clamp}
 
 
-def _moonray(context: Context, prim: Usd.Prim) -> Keys:
-    own = Controls(context, [(prim, f"{namespace}sceneVariable{mark}") for namespace in ("moonray:", "") for mark in ":_"])
+def _moonray(context: Context, prims: Prims) -> Keys:
+    own = Controls(context, _places(prims, *(f"{namespace}sceneVariable{mark}" for namespace in ("moonray:", "") for mark in ":_")))
     side, most = own.count("pixel_samples"), own.count("max_adaptive_samples")
     samples = most if most and own.get("sampling_mode") in ("adaptive", 2) else side and side**2
     clamp, is_deep = own.clamp("sample_clamping_value"), (own.count("sample_clamping_depth") or 0) > 1
@@ -142,8 +149,8 @@ def _moonray(context: Context, prim: Usd.Prim) -> Keys:
     }
 
 
-def _cycles(context: Context, prim: Usd.Prim) -> Keys:
-    own = Controls(context, [(prim, "cycles:integrator:"), (prim, "cycles:")])
+def _cycles(context: Context, prims: Prims) -> Keys:
+    own = Controls(context, _places(prims, "cycles:integrator:", "cycles:"))
     return {
         "spp": own.count("samples") or own.count("aa_samples") or None,
         "bounces": own.bounces("max_bounce", {f"max_{lobe}_bounce": 7 for lobe in ("diffuse", "glossy", "transmission")}),
@@ -153,14 +160,14 @@ def _cycles(context: Context, prim: Usd.Prim) -> Keys:
     }
 
 
-RENDERERS: tuple[Callable[[Context, Usd.Prim], Keys], ...] = (_arnold, _karma, _renderman, _moonray, _cycles)
+RENDERERS: tuple[Callable[[Context, Prims], Keys], ...] = (_arnold, _karma, _renderman, _moonray, _cycles)
 
 
-def effort_keys(context: Context, prim: Usd.Prim) -> dict[str, float]:
-    """Returns the keys of the shot that the settings state."""
+def effort_keys(context: Context, settings: Usd.Prim, products: Prims) -> dict[str, float]:
+    """Returns the keys of the shot that the settings and their products state. The products share one image, so the most generous wins."""
     stated: dict[str, list[float]] = {}
-    for read in RENDERERS:
-        for key, value in read(context, prim).items():
+    for read, prims in itertools.product(RENDERERS, [(product, settings) for product in products] or [(settings,)]):
+        for key, value in read(context, prims).items():
             if value is not None:
                 stated.setdefault(key, []).append(value)
     keys: dict[str, float] = {key: min(int(max(stated[key])), most) for key, most in MOST.items() if key in stated}

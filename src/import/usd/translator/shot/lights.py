@@ -39,6 +39,8 @@ GROUP_ATTRIBUTES = (
     "inputs:ri:light:lightGroup",
     "inputs:karma:light:lpetag",
     "primvars:arnold:aov",
+    "inputs:arnold:aov",
+    "arnold:aov",
 )
 # USD's sky has +z in the middle of its image, and Ferry's has -z. Points are rows.
 SKY_TURN = numpy.diag([-1.0, 1, -1])

@@ -129,14 +129,14 @@ def is_deep(context: Context, product: Usd.Prim) -> bool:
     return any("deep" in str(context.get(product, name, "")).lower() for name in ("productType", "ri:productType", "arnold:driver"))
 
 
-def check_file_options(context: Context, product: Usd.Prim, space: Space) -> set[Sdf.Path]:
-    """Returns the paths of the properties that it has judged. `space` is the colour space of the image."""
+def check_file_options(context: Context, product: Usd.Prim, space: Space, read: set[Sdf.Path]) -> set[Sdf.Path]:
+    """Returns the paths of the properties that it has judged. `space` is the colour space of the image, and those that were `read` pass."""
     driver = context.get(product, "arnold:driver", "")
     is_exr = "exr" in driver if driver else str(context.get(product, "productName", "")).lower().endswith(".exr")
     for full, name, value in _options(context, product, OF_A_PRODUCT):
         is_for_another_driver = driver and full.startswith("arnold:driver_") and not full.startswith(f"arnold:{driver}:")
         is_for_a_display = name in COLOR_SPACES and not is_exr  # A picture for a display is made by `-o FILE.png` and its options.
-        if name in ("driver", "filter", "width") or is_for_another_driver or is_for_a_display:
+        if name in ("driver", "filter", "width") or is_for_another_driver or is_for_a_display or product.GetPath().AppendProperty(full) in read:
             continue
         if not _changes_nothing(context, name, value, space):
             context.unsupported(product, "outputs", f"its {full} is ignored", full)

@@ -45,14 +45,14 @@ class RenderSettings:
         self.purposes = set(self.get("includedPurposes", ["default", "render"]))
         purposes = self.get("materialBindingPurposes", ["full", ""])
         self.binding_purposes = tuple("" if purpose == "allPurpose" else purpose for purpose in purposes)
+        self._products = [product for product in products if self._shares_the_frame(product)]
         with context.recording() as read:
             self._space = self._rendering_space()
-            effort = effort_keys(context, self._options) if self._options else {}
+            effort = effort_keys(context, self._options, self._products) if self._options else {}
         # No samples of a lobe turn that lobe off, which has yet to be checked.
         self._read = {path for path in read if not fnmatch.fnmatchcase(path.name, "*:GI_*_samples")}
         if self._settings:
             self._read.add(self._settings.GetPath().AppendProperty("ri:integrator"))  # A relationship is not recorded.
-        self._products = [product for product in products if self._shares_the_frame(product)]
         aovs = self._aovs(self._products)
         self.has_vectors = "motion" in aovs or "closest_motion" in aovs
         self._keys = effort | {"aovs": aovs, "planar_depth": "depth" in aovs or "closest_depth" in aovs}
@@ -93,7 +93,7 @@ class RenderSettings:
 
     def check_controls(self) -> None:
         for product in self._products:
-            check_options(self._context, product, check_file_options(self._context, product, self._space))
+            check_options(self._context, product, self._read | check_file_options(self._context, product, self._space, self._read))
         if self._settings:
             check_options(self._context, self._settings, self._read)
 
