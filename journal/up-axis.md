@@ -27,7 +27,7 @@ The writer now states both keys wherever they have an effect. A value that has n
 Releases up to 0.2.0 stored no axis, and a pbrt file has none. A level camera's horizon is square to the axis, which decides all views but those whose horizon lies along x. Among those, a Z-up camera that looks down by 70 degrees
 is also a Y-up camera that looks up by 20. A wrong +z changes a picture that was right, and a wrong +y only leaves the picture as it was. So unless a sky's pole is +z, `guess_up_axis` takes +y for every camera that
 is ordinary in a Y-up world: rolled by under 15 degrees, and looking up by under 45. The first rule lacked that clause, and a tester found two such Y-up cameras that it took for Z-up.
-A Y-up camera that looks up by over 45 degrees toward -z is still taken for Z-up, since that is the commonest Z-up camera of all.
+A Y-up camera that looks up by over 45 degrees toward -z is also the commonest Z-up camera of all. It was first taken for Z-up, and now gives [no axis](bugs/upward-camera-is-taken-for-z-up.md).
 An old Z-up scene with no sky is still taken as Y-up if its camera faces along +y and looks down by over 45 degrees, or faces along -y and does not look down. A shot's `up_axis` corrects that. A new bake of a stage never guesses.
 
 A Y-up scene stores no axis if the guess gives +y. Nearly all therefore keep their ids, and the price is that the guess is a part of the format.

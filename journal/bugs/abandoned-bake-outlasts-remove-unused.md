@@ -13,3 +13,5 @@
 **Test.** `simulator.AbandonedBake`, which was seen to fail without the fix.
 
 **Cost.** A push that is resumed after `--unused` bakes those parts again.
+
+**Attempts to break it.** An independent tester killed a push of twelve meshes in mid-bake on real processes, and repeated `remove --unused`. Every blob was gone after 68 s, and after 6 s when the leader had been killed too.

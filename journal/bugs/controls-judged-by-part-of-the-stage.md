@@ -17,3 +17,5 @@
 **Test.** `system.usd_effort.Depths`, `system.usd_switches.Blur` and `system.usd_switches.NothingToActOn` each have a case that was seen to fail without the fix.
 
 **Cost.** One shape's deeper limit applies to every path. The instance that moves may be of another asset than the one with the switch.
+
+**Attempts to break it.** An independent tester put a deeper limit in a prototype, on a second instance, on one instance of an instancer, in a payload and on one of 3,000 shapes, and each raised the shot's. A switch of blur was refused under a moving parent, in nested instances and in an instancer that moves by samples or by velocities. `arnold:ignore_textures` was refused for a rectangle's texture, also in an instance.

@@ -22,4 +22,5 @@ If no worker that is asked has Y, then X still beats Z, as the time of day then 
 
 **Cost.** While it gathers or hands over copies, the leader holds about one copy of a record for each term that changed it, where it held one in all.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester made X, Y and Z on real processes, with the coordinators' clocks an hour ahead, 40 days ahead and an hour behind, and brought the old workers back in three orders. Z lasted whenever a worker with Y was asked together with the one that had X, or before it.
+When the worker with X came back 8 s before the others, X was taken back, and it stayed after Y was known. That is the limit above, and [the promises](../../docs/promises.md#what-is-not-promised) now state it.

@@ -16,4 +16,4 @@ See [the decision](../switches-and-idle-controls.md).
 
 **Cost.** None.
 
-**Attempts to break it.** An independent tester put the subjects in other processes' parts of a stage, and made them of three kinds of glass. Each was found. `--allow` by name held with `render`, `bake`, `push`, `submit` and `FERRY_ALLOW`, and a second `submit` without it was refused again. A light's texture was missed, which is [now fixed](controls-judged-by-part-of-the-stage.md). A fog that a shot adds is not a volume of the stage, so a light's `arnold:volume` does not act on it.
+**Attempts to break it.** An independent tester put the subjects in other processes' parts of a stage, and made them of three kinds of glass. Each was found. `--allow` by name held with `render`, `bake`, `push`, `submit` and `FERRY_ALLOW`, and a second `submit` without it was refused again. A light's texture was missed, which is [now fixed](controls-judged-by-part-of-the-stage.md). A fog that a shot adds is not a volume of the stage, so a light's `arnold:volume` does not act on it. Such a shot is [now refused](fog-ignores-a-lights-volume-controls.md).

@@ -15,3 +15,5 @@ Two smaller faults of the page were mended with it. A deleted light's comments g
 **Test.** `Slips` in `tests/system/clients/test_live_rescue.py`, whose tests were seen to fail without the fix, and `JsonText.AnErasedEntrysCommentsStandAboveNoOther`.
 
 **Cost.** The last 16 removed snapshots stay in memory.
+
+**Attempts to break it.** An independent tester gave a snapshot's button a slow triple click, a fast double click and three presses of Enter in Chromium, and a light's Delete a double click. Each removed one thing, and two Undos brought two snapshots back in their places.

@@ -13,4 +13,6 @@ The same held for textures and for MaterialX includes. And no save was noticed o
 
 **Test.** `test_files_that_come_to_hide_others_on_the_search_path` and `test_a_layer_whose_path_has_an_unusual_space` in `tests/system/clients/test_live_sources.py`, which were seen to fail without the fix.
 
-**Cost.** If USD has found any layer by a search, each layer is asked once for the files that it names. A value clip that is found by a search is watched only where it was found.
+**Cost.** If USD has found any layer by a search, each layer is asked once for the files that it names.
+
+**Attempts to break it.** An independent tester saved overrides in a folder of the search path that did not yet exist, for an instanced reference, a UDIM tile, a dome's image, and a variant's reference through a symbolic link, and then removed one. The page followed each. It missed an override of a value clip, which is [now fixed](live-misses-a-clips-override.md).

@@ -19,4 +19,4 @@ The push of the test took 5.4 to 6.3 s in four runs with the fixes. Without them
 
 **Cost.** One trial after each failed read of the marker.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester pushed with `--patience 5` to a real S3 server while two of three workers were denied every request, were denied only puts, or got no answer at all, and while five of six were turned away, with and without 12 s of idleness before. All five pushes exited 0. They took 8 to 9 s, and 22 to 23 s when the requests hung.

@@ -14,4 +14,4 @@
 
 **Cost.** A bake does not record what was animated. So one in which only a colour changes is refused too, and needs `--allow motion`.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester asked for vectors through `closest_motion`, `--frames`, a print, a `shutter_range`, a camera's motion of zero and a bake with no `--time`. Each was refused. A shot that moves its camera gets the vectors of a scene that stands still, as the fix says.

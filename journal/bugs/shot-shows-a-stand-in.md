@@ -15,3 +15,5 @@ An instancer's prototypes count as seen if any instance is.
 **Test.** `system.usd_stand_ins`. Three of its tests were seen to fail without the fix.
 
 **Cost.** The scene does not record which hidden shapes are stand-ins, so showing a sound one of the same stage needs `--allow` too. A hidden shape that was left out, such as a NURBS patch, is no object, so a wildcard does not find it.
+
+**Attempts to break it.** An independent tester hid the stand-in with Arnold's, Karma's and RenderMan's attributes, in an instance, and by time samples, and showed it by `?`, an escape, keys and `replaces`. Each was refused, as was a material that a hidden and a seen shape share. `visible_to_camera` alone left it hidden.

@@ -15,3 +15,5 @@ which counts as reading it. A number that is too large for a float parsed whole.
 **Test.** `system.usd_switches.Lights`, `system.usd_unread_inputs.Refused` and `system.usd_materialx_files.Documents` each have a case that was seen to fail without the fix.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester put eleven controls of lights on a group, and seven numbers that no float holds in a `.mtlx` file. The numbers were refused, but for one that rounds to zero, and so were eight of the controls. A group's `arnold:normalize` and `arnold:aov` were dropped, which is [now fixed](groups-controls-of-lights-are-dropped.md). A group's `arnold:visibility:diffuse_reflect` acts on its shapes alone, which was not compared with Arnold.

@@ -12,4 +12,4 @@
 
 **Test.** `system.usd_effort.Depths` and `system.usd_effort.Sampling`.
 
-**Attempts to break it.** An independent tester tried about thirty settings of six renderers, with zeros, negative numbers, text and time samples. A shape's own deeper limit was dropped under the settings' lower one, which is [now fixed](controls-judged-by-part-of-the-stage.md). Samples and depths on a product are not read.
+**Attempts to break it.** An independent tester tried about thirty settings of six renderers, with zeros, negative numbers, text and time samples. A shape's own deeper limit was dropped under the settings' lower one, which is [now fixed](controls-judged-by-part-of-the-stage.md). Samples and depths on a product are not read. They [now are](products-effort-is-dropped.md).

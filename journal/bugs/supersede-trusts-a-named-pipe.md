@@ -13,3 +13,5 @@
 **Test.** `test_nor_is_one_that_came_through_a_named_pipe` in `tests/system/jobs/test_scene_names.py`, which was seen to fail without the fix.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester sent pairs of different shots through process substitution, small and large here-documents, redirected files, a link to a pipe, a pipe that was removed at once, a deleted file's descriptor, and a link that was pointed at another file. No job was cancelled.

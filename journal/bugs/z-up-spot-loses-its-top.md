@@ -14,4 +14,4 @@
 
 **Cost.** A spot in a Z-up pbrt scene that an earlier release baked keeps +y as its top, as it did in that release.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester gave doors to spots, points and rectangles in four poses, and rendered each stage as Y-up and as Z-up. The pictures agreed. A disk or a cylinder has no top of its own, so its doors follow the axis, as the manual says.
