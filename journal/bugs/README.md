@@ -12,6 +12,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
+- [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
@@ -62,6 +63,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [With a store, a transient job's large shot was lost with its workers](large-transient-shot-is-not-stored.md)
 - [Losses a few seconds apart destroy a scene](last-copies-wait-for-repair.md)
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md)
+- [The last workers left at once if the store was in any trouble, or they were not yet up](last-workers-give-up-on-a-troubled-store.md)
 - [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md)
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
 - [A double click removed two snapshots](live-double-click-removes-two.md)
@@ -83,6 +85,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A lone heir was not given the recorded states of a running frame](lone-heir-gets-no-recorded-tiles.md)
 - [Images that waited to be traced again kept others from being repaired](lost-images-take-the-repair-places.md)
 - [A backup whose pin was lost stayed listed, and the farm deleted its data](lost-pin-lets-a-backup-be-collected.md)
+- [`$N`, `${FRAME}` and `{frame}` were text, so tasks overwrote one file](more-frame-patterns-are-text.md)
 - [A restored farm that moved left its claim behind](moved-farm-leaves-its-claim.md)
 - [A running farm whose folder was renamed lost pushes, and could not be stopped](moved-farm-loses-pushes.md)
 - [A new leader let the last workers go with what the store had lost](new-leader-lets-the-last-workers-go.md)
@@ -149,6 +152,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
 - [Arnold's rendering space was ignored](arnold-rendering-space-was-ignored.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
+- [A backup went to a former copy of the store that the leader shared with most workers](backup-follows-most-workers-astray.md)
 - [A leader on a former copy of the store acknowledged a backup that was only there](backup-goes-to-a-former-copy.md)
 - [Bad numbers and a misnamed field took away blur, hair or smoke without a word](bad-input-hides-blur-hair-and-smoke.md)
 - [The bake cache gave an old version's scene to a new one](bake-cache-outlives-upgrade.md)
@@ -226,6 +230,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Flat curves of solid glass are not white in a furnace](flat-glass-curves-are-dark.md)
 - [Blender's export was not corrected once another tool had flattened it](flattened-blender-export-not-known.md)
 - [Fog with no `height` flickers with the scene's bounds](fog-flickers-with-the-bounds.md)
+- [A shot's fog was lit by a light that the stage keeps out of volumes](fog-ignores-a-lights-volume-controls.md)
 - [The fog's default top was too high over a turned instance, or with a slanted `up`](fog-top-follows-boxes.md)
 - [A local folder hid the farm's scene, and took its name](folder-hides-farm-scene.md)
 - [Leaves took the colour of the texels that are cut away](foliage-takes-cut-away-colour.md)
@@ -245,6 +250,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A light group changed how much a mesh light gave](group-changes-mesh-light.md)
 - [A group changed the colour of a mesh light over 10,000 K](group-changes-temperature.md)
 - [A mesh light in a group ignored what was said of its object](grouped-mesh-light-ignores-its-object.md)
+- [A group's `arnold:normalize` and `arnold:aov` did not reach its lights](groups-controls-of-lights-are-dropped.md)
 - [A spot that grows within the shutter keeps its first power](growing-spot-keeps-its-first-power.md)
 - [What grew within the shutter kept the form that it began with](growing-surfaces-keep-their-first-form.md)
 - [The camera in an EXR's header is not the picture's](header-loses-the-clipping-planes.md)
@@ -301,6 +307,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry live` kept an old sky](live-keeps-old-sky.md)
 - [`ferry live` gave a deleted light's changes to a new one in its place](live-knows-lights-by-place.md)
 - [`ferry live` lost control of a mesh light whose object was given a group](live-loses-a-regrouped-mesh-light.md)
+- [`ferry live` missed a value clip that came to hide one on the search path](live-misses-a-clips-override.md)
 - [`ferry live` kept the old picture when a sublayer was saved](live-misses-a-sublayer.md)
 - [`ferry live` kept the old picture when a new file hid one on the search path](live-misses-an-override.md)
 - [A click on a holdout in `ferry live` found "the sky"](live-pick-misses-holdout.md)
@@ -333,6 +340,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Smoke that had velocities only where it was lost its mass](moving-smoke-loses-mass.md)
 - [Hiding one object could hide another](names-collide.md)
 - [Glass within glass refracted as if it were in air, and Arnold's priorities were dropped](nested-glass-refracts-as-in-air.md)
+- [A new leader counted a vanished store as a copy](new-leader-counts-a-vanished-store.md)
 - [A name's new scene was rendered with its removed scene's camera and lights](new-scene-gets-removed-shot.md)
 - [A normal map under a texture transform was lit from the wrong side](normal-map-turns-with-its-uv.md)
 - [A normalized light that changes size within the shutter gains or loses power](normalized-light-gains-power.md)
@@ -363,6 +371,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A shot with a camera of its own was blurred by the motion of the scene's](printed-shot-follows-camera-motion.md)
 - [Deleting one of a print's twin lights froze the rest](printed-twins-freeze.md)
 - [Two builds whose rays or messages differed could share a farm](probe-blind-to-records.md)
+- [Samples and ray depths on a render product were dropped](products-effort-is-dropped.md)
 - [A point instancer that is a proxy dropped the parts that are for rendering](proxy-instancer-drops-its-render-parts.md)
 - [A push said "Read 9 of 8"](push-counts-files-twice.md)
 - [Damage in the store that only a client has seen is not mended](push-does-not-mend-what-verify-found.md)
@@ -468,6 +477,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A light that a rough sheet of glass does not shade counted twice beyond it](unshaded-light-counts-twice-beyond-a-rough-sheet.md)
 - [A light that solid glass does not shade counted twice beyond that glass](unshaded-light-counts-twice-beyond-glass.md)
 - [A light that water did not shade left its bed black](unshadowed-water-turns-black.md)
+- [An old Y-up folder whose camera looked steeply up was taken for Z-up](upward-camera-is-taken-for-z-up.md)
 - [Parts of a stage's camera and render settings were ignored](usd-camera-and-settings-ignored.md)
 - [USD geometry that Ferry could not draw was left out](usd-geometry-left-out.md)
 - [A normalized IES profile was divided by its peak, where USD keeps the light's energy](usd-ies-normalize.md)

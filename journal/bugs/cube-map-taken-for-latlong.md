@@ -14,4 +14,4 @@
 
 **Cost.** A cube map takes a third more texels as a latitude-longitude map.
 
-**Attempts to break it.** An independent tester wrote a tiled, mip-mapped EXR cube whose colours are their directions, and compared a mirror ball under it with the same sky as a latitude-longitude map. The mean difference was at most 0.0005 in a dome, in a Z-up stage and in a shot's sky. A TIFF cube and an angular map were refused by name.
+**Attempts to break it.** An independent tester wrote a tiled, mip-mapped EXR cube whose colours are their directions, and compared a mirror ball under it with the same sky as a latitude-longitude map. The mean difference was at most 0.0005 in a dome, in a Z-up stage and in a shot's sky. A TIFF cube and an angular map were refused by name. Another rendered an EXR cube and a cross in a dome, and a turned cube in a shot, on a farm of five workers. In mid-frame a worker lost its disk, the leader was killed and another worker was frozen. Each image had the bits of one machine's.

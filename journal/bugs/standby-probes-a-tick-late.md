@@ -13,3 +13,5 @@
 **Test.** `coordinator.ElectionTest.AStandbyProbesASilentLeaderOnTheTickThatIsDue`, which was seen to fail without the fix.
 
 **Cost.** None. A sound leader writes every 400 ms at most.
+
+**Attempts to break it.** An independent tester cut the simulated leader's power at 30 moments that were 13 ms apart, each under another timing, with and without a worker down. The standby had written to etcd after 1.03 to 1.50 s.

@@ -54,7 +54,7 @@ class Fog(FrontTest):
             self.ferry(*self.render(stage), "--allow", name)
         self.ferry("bake", stage, "-o", "baked")
         self.assert_fails(self.render("baked"), "of /lamp")
-        settings = prim("RenderSettings", "settings", "int arnold:global:GI_volume_samples = 0")
+        settings = prim("RenderSettings", "settings", "int arnold:global:GI_volume_samples = 0", "int arnold:global:GI_volume_depth = 2")
         self.assert_fails(self.render(self.stage("", settings)), "arnold:GI_volume_samples of the render settings")
 
     def test_it_passes_with_no_fog_or_without_its_light(self):
