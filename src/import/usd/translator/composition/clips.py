@@ -1,5 +1,6 @@
 """Value clips that are missing. USD passes over some of them without a word."""
 
+import functools
 import math
 import re
 from typing import Any
@@ -9,6 +10,7 @@ from pxr import Ar, Usd
 from composition.changes import note_missing
 
 FRAME_NUMBER = re.compile(r"(#+)(?:\.(#+))?(?=[^/]*$)")
+_note_search = functools.cache(note_missing)  # A crowd's prims name the same clips.
 
 
 def specs_with_clips(prim):
@@ -22,22 +24,21 @@ def _sets_in_use(prim: Usd.Prim) -> dict[str, dict[str, Any]]:
 
 
 def files_of_clips(prim: Usd.Prim) -> set[str]:
-    """Lists those of every time, since any clip may decide whether an attribute varies. It also notes where USD searched for them in vain."""
+    """Lists those of every time, since any clip may decide whether an attribute varies."""
     sets = {name: fields for name, fields in _sets_in_use(prim).items() if "assetPaths" in fields or "templateAssetPath" in fields}
     assets = [asset for name, fields in sets.items() for asset in (*Usd.ClipsAPI(prim).ComputeClipAssetPaths(name), fields.get("manifestAssetPath"))]
-    for name in {asset.path for asset in assets if asset and not asset.path.startswith(("/", "./", "../"))}:
-        for spec, _ in specs_with_clips(prim):
-            note_missing(name, spec.layer.realPath)
     return {asset.resolvedPath for asset in assets if asset and asset.resolvedPath}
 
 
 def missing_clip(prim, time):
-    """The name of a file that a prim's clips need at that time, if there is none such."""
+    """The name of a file that a prim's clips need at that time, if there is none such. It also notes where USD looked for them in vain."""
     for name, fields in _sets_in_use(prim).items():
         manifest = fields.get("manifestAssetPath")
+        for spec, _ in specs_with_clips(prim):
+            for asset in (*fields.get("assetPaths", ()), manifest):
+                if asset and asset.path:
+                    _note_search(asset.path, spec.layer.realPath)
         if manifest and manifest.path and not manifest.resolvedPath:
-            for spec, _ in specs_with_clips(prim):
-                note_missing(manifest.path, spec.layer.realPath)
             return manifest.path
         needs = ("primPath", "active") if "assetPaths" in fields else ("primPath",)
         if fields.get("assetPaths", fields.get("templateAssetPath")) and not all(map(fields.get, needs)):
@@ -47,8 +48,8 @@ def missing_clip(prim, time):
         for spec, offset in specs_with_clips(prim):
             if "templateAssetPath" in spec.GetInfo("clips").get(name, ()):
                 for file in _files_of_template(fields, offset.GetInverse() * time):
+                    _note_search(file, spec.layer.realPath)
                     if not Ar.GetResolver().Resolve(spec.layer.ComputeAbsolutePath(file)):
-                        note_missing(file, spec.layer.realPath)
                         return file
                 break
     return None
