@@ -1,5 +1,6 @@
 """Value clips that are missing. USD passes over some of them without a word."""
 
+import functools
 import math
 import re
 from typing import Any
@@ -9,6 +10,7 @@ from pxr import Ar, Usd
 from composition.changes import note_missing
 
 FRAME_NUMBER = re.compile(r"(#+)(?:\.(#+))?(?=[^/]*$)")
+_note_search = functools.cache(note_missing)  # A crowd's prims name the same clips.
 
 
 def specs_with_clips(prim):
@@ -29,12 +31,14 @@ def files_of_clips(prim: Usd.Prim) -> set[str]:
 
 
 def missing_clip(prim, time):
-    """The name of a file that a prim's clips need at that time, if there is none such."""
+    """The name of a file that a prim's clips need at that time, if there is none such. It also notes where USD looked for them in vain."""
     for name, fields in _sets_in_use(prim).items():
         manifest = fields.get("manifestAssetPath")
+        for spec, _ in specs_with_clips(prim):
+            for asset in (*fields.get("assetPaths", ()), manifest):
+                if asset and asset.path:
+                    _note_search(asset.path, spec.layer.realPath)
         if manifest and manifest.path and not manifest.resolvedPath:
-            for spec, _ in specs_with_clips(prim):
-                note_missing(manifest.path, spec.layer.realPath)
             return manifest.path
         needs = ("primPath", "active") if "assetPaths" in fields else ("primPath",)
         if fields.get("assetPaths", fields.get("templateAssetPath")) and not all(map(fields.get, needs)):
@@ -44,8 +48,8 @@ def missing_clip(prim, time):
         for spec, offset in specs_with_clips(prim):
             if "templateAssetPath" in spec.GetInfo("clips").get(name, ()):
                 for file in _files_of_template(fields, offset.GetInverse() * time):
+                    _note_search(file, spec.layer.realPath)
                     if not Ar.GetResolver().Resolve(spec.layer.ComputeAbsolutePath(file)):
-                        note_missing(file, spec.layer.realPath)
                         return file
                 break
     return None
