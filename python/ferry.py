@@ -21,13 +21,14 @@ import time
 import urllib.parse
 import uuid
 import zlib
+from collections.abc import Mapping
+from typing import Any
 
 # A frozen coordinator is soon passed over, and yet a leader with a slow disk is heard in the end.
 _FIRST_TIMEOUT = 2
 _LAST_TIMEOUT = 40
 _GRACE = 28  # How much longer than its patience a change is waited for, to learn whether it was made.
 _RETRY_SECONDS = 0.25
-_POLL_SECONDS = 0.5
 _API_VERSION = "2"
 _SHOT_OPTIONS = {"base", "resolution", "spp", "bounces", "seed", "crop", "aovs"}  # Those that `ferry submit` has too.
 _LONGEST_ABSENCE = 60  # Retry-After is a guess, and a job that is cancelled makes room at once.
@@ -66,10 +67,16 @@ def _error_from(refusal):
     return (Error if status == "FAILED" else BadInput)(message, status)
 
 
+def _options(options: Mapping[str, object]) -> list[str]:
+    """The words for `ferry`: `keep_scenes=True` is --keep-scenes, and `spp=4` is --spp=4."""
+    given = {name.replace("_", "-"): value for name, value in options.items() if value is not None and value is not False}
+    return [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
+
+
 class Farm:
     """`file` is a farm file, or an open farm's URLs with commas between, by default $FERRY_FARM.
     A call gives up once no leader has answered for `patience` seconds. `program` is the ferry that
-    `Job.save` runs. Threads may share it."""
+    `push`, `submit_file` and `Job.save` run. Threads may share it."""
 
     def __init__(self, file=None, patience=30, program="ferry"):
         file = file or os.environ.get("FERRY_FARM")
@@ -110,12 +117,28 @@ class Farm:
         except ValueError as error:
             raise BadInput(f"{number!r} is not a job's number", "BAD_INPUT") from error
 
-    def submit(self, scene, shot=None, changes=None, **order):
+    def push(self, path: str | os.PathLike[str], **options: object) -> Any:
+        """Puts a baked folder or a pbrt, glTF or USD file on the farm, and returns its SceneInfo.
+        `options` are those of `ferry push`, such as name="kitchen" and time=1001."""
+        said = self._run("push", *_options(options), "--", os.path.abspath(path))
+        return self.scene(said.rpartition(" ")[2].strip())
+
+    def submit_file(self, path: str | os.PathLike[str], **options: object) -> "Job":
+        """Pushes and submits a folder or a file, and returns the Job once it is acknowledged. `options` are
+        those of `ferry submit`. With frames="1-24" and write="sq10/beauty.####.exr" the Job is a sequence."""
+        if "frames" in options and "write" not in options:
+            raise BadInput("a sequence needs its frames, and a path to write", "BAD_INPUT")
+        return Job(self, int(self._run("submit", "--detach", *_options(options), "--", os.path.abspath(path))))
+
+    def submit(self, scene, shot=None, changes=None, frames=None, write=None, denoise=False, **order):
         """Returns the Job, once it is acknowledged.
+
+        With `frames`, such as "1-24", the Job is a sequence, and the keys of `changes` are taken at each frame.
+        The farm writes each file under its outputs as `write`, such as "sq10/beauty.####.exr", and may `denoise` it.
 
         `scene` is the name or id of one that the farm holds, and `shot` the name of one of its
         shots, by default the first. The farm lays `changes` over that as a shot file (docs/shots.md).
-        It can bring no new image, and is at its first keys: `ferry submit` does more. `order` may have:
+        It can bring no new image, and a still is at its first keys: `submit_file` does more. `order` may have:
 
         key            Submits with the same key are one job, so a script may safely be run again.
         artist         By default the user's name. With a token, it is always the token's.
@@ -136,6 +159,8 @@ class Farm:
             frame["shot_source"] = str(zlib.crc32(frame["shot"].encode()) | 1)
         if scene != held["id"]:
             frame["scene_name"] = held["name"]
+        if frames is not None or write is not None or denoise:
+            frame["sequence"] = {"frames": str(frames if frames is not None else ""), "write": write, "denoise": denoise}
         return self._order(frame, **order)
 
     def call(self, method, path, body=None, patience=None):
@@ -161,6 +186,17 @@ class Farm:
                 why = "; ".join(f"{url}: {said.get('message')}" for url, said in troubles.items())
                 raise RefusedForNow(f"the farm does not answer ({why})", "UNAVAILABLE")
             time.sleep(_RETRY_SECONDS)
+
+    def _run(self, command: str, *arguments: str) -> str:
+        """What `ferry` prints."""
+        words = [self.program, command, "--farm", self.file, *arguments]
+        result = subprocess.run(words, capture_output=True, text=True, errors="replace")
+        if result.returncode == 0:
+            return result.stdout
+        message = result.stderr.rpartition("ferry: ")[2].strip()
+        if result.returncode == BadInput.exit_code:
+            raise BadInput(message, "BAD_INPUT")
+        raise (RefusedForNow if result.returncode == RefusedForNow.exit_code else Error)(message)
 
     def _scene_to_submit(self, name, may_be_a_retry):
         """A name that has been removed still serves a retry, if it is sent in place of the id."""
@@ -221,8 +257,8 @@ class Farm:
 
 
 class Job:
-    """Each method but `refine` and `save` returns the job's JobInfo. If an upgrade has started the
-    job again, they act on the new job, and `number` becomes that one's."""
+    """A frame or a sequence. Each method but `refine` and `save` returns the job's JobInfo. If an upgrade has
+    started the job again, they act on the new job, and `number` becomes that one's."""
 
     def __init__(self, farm, number):
         self.farm = farm
@@ -242,8 +278,8 @@ class Job:
         It also returns once the image is whole and the job only `awaits_store`, as `save` does.
         Raises Error if it is cancelled or fails, and RefusedForNow after `timeout` seconds."""
         deadline = time.monotonic() + timeout
+        info = self.info(patience=timeout)
         while True:
-            info = self.info(patience=deadline - time.monotonic())
             if on_progress:
                 on_progress(info)
             if info["state"] == "DONE" or info.get("awaits_store"):
@@ -255,7 +291,11 @@ class Job:
                 raise Error(news)
             if time.monotonic() > deadline:
                 raise RefusedForNow(news)
-            time.sleep(_POLL_SECONDS)
+            # The farm answers this as soon as the job has changed.
+            watch = f"{self._path}/watch?etag={info['etag']}"
+            info = self.farm.call("GET", watch, patience=deadline - time.monotonic())
+            if info.get("restarted_as"):
+                info = self.info(patience=deadline - time.monotonic())
 
     def cancel(self):
         return self.farm.call("POST", self._path + "/cancel", {})
@@ -281,18 +321,8 @@ class Job:
 
         The farm keeps sums. It takes `ferry` to develop them into the very bits of a render."""
         so_far = so_far or pilot
-        command = [self.farm.program, "preview" if so_far else "wait", str(self.info()["job"] if so_far else self.number)]
-        command += ["--farm", self.farm.file, "--output", os.fspath(path)]
-        command += ["--denoise"] if denoise else []
-        command += ["--pilot"] if pilot else []
-        command += [f"--{name.replace('_', '-')}={value}" for name, value in ocio.items()]
-        result = subprocess.run(command, stderr=subprocess.PIPE, text=True, errors="replace")
-        if result.returncode == 0:
-            return
-        message = result.stderr.rpartition("ferry: ")[2].strip()
-        if result.returncode == BadInput.exit_code:
-            raise BadInput(message, "BAD_INPUT")
-        raise (RefusedForNow if result.returncode == RefusedForNow.exit_code else Error)(message)
+        options = _options(ocio | {"output": os.fspath(path), "denoise": bool(denoise), "pilot": bool(pilot)})
+        self.farm._run("preview" if so_far else "wait", str(self.info()["job"] if so_far else self.number), *options)
 
     def _change(self, **change):
         """With the version, a try that was held up on the way cannot undo a later change."""

@@ -2,9 +2,10 @@
 """Launches an OpenCue job in which each frame is rendered by a Ferry farm.
 
     FERRY_FARM=/show/ann.json launch.py harbor /show/pan.json 1-24 /show/pan.####.exr --show demo
+    FERRY_FARM=/show/ann.json launch.py /show/walk.usd 1001-1024 /show/walk.####.exr --show demo
 
-OpenCue's hosts only wait and fetch. They must see `ferry`, this folder, the farm file, the shot and
-the output's folder where this machine does.
+OpenCue's hosts only read a stage, wait and fetch. They must see `ferry`, this folder, the farm file, the
+stage, the shot and the output's folder where this machine does.
 """
 
 import argparse
@@ -15,6 +16,7 @@ import os
 import pathlib
 import re
 import shlex
+import time
 
 import ferry
 
@@ -35,11 +37,16 @@ def pins(shot_file: pathlib.Path) -> list[str]:
 
 
 def task_command(scene, shot_file, output):
-    """Quoted, as OpenCue joins the words and gives them to a shell. The scene goes by its id, or a
-    push in mid-sequence would change the later frames."""
+    """Quoted, as OpenCue joins the words and gives them to a shell. A held scene goes by its id, and a
+    stage is held to the time of the launch, or a push or a save in mid-sequence would change the later frames."""
     farm = ferry.Farm()
-    words = [str(TASK), *pins(pathlib.Path(shot_file).absolute()), farm.scene(scene)["id"], "--farm", farm.file]
-    words += ["--shot", os.path.abspath(shot_file), "--output", os.path.abspath(output)]
+    words = [str(TASK), *(pins(pathlib.Path(shot_file).absolute()) if shot_file else [])]
+    if os.path.isfile(scene):
+        words += [os.path.abspath(scene), "--saved-before", str(time.time())]
+    else:
+        words += [farm.scene(scene)["id"]]
+    words += ["--farm", farm.file, "--output", os.path.abspath(output)]
+    words += ["--shot", os.path.abspath(shot_file)] if shot_file else []
     return [shlex.quote(word) for word in words]
 
 
@@ -64,8 +71,8 @@ def launch(show, shot, frames, command):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__.splitlines()[0])
-    parser.add_argument("scene", help="one that the Ferry farm holds")
-    parser.add_argument("shot", type=pathlib.Path, help="a shot file, with keys")
+    parser.add_argument("scene", help="an animated USD or glTF file, or a scene that the Ferry farm holds")
+    parser.add_argument("shot", type=pathlib.Path, nargs="?", help="a shot file, which may have keys")
     parser.add_argument("frames", help="such as 1-24")
     parser.add_argument("output", help="with ####, %%04d or $F4 for the frame's number")
     parser.add_argument("--show", required=True, help="OpenCue's")
@@ -73,7 +80,7 @@ def main():
     if not set(arguments.output) & set("#@%$<"):
         parser.error("every frame would be written to one file; put #### in its name")
     command = task_command(arguments.scene, arguments.shot, arguments.output)
-    launch(arguments.show, shot_name(arguments.shot), arguments.frames, command)
+    launch(arguments.show, shot_name(arguments.shot or pathlib.Path(arguments.scene)), arguments.frames, command)
 
 
 if __name__ == "__main__":

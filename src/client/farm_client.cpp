@@ -53,7 +53,7 @@ FarmClient::FarmClient(Options options)
       tls_(options_.farm.tls()),
       gateways_(options_.farm.coordinators,
                 [this](const std::string& url) { return open_connections(url); }) {
-  FERRY_ASSERT(!options_.farm.coordinators.empty());
+  FERRY_ASSERT(!options_.farm.coordinators.empty() || options_.in_process);
 }
 
 FarmClient::~FarmClient() = default;
@@ -203,6 +203,7 @@ pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request) {
 // A gateway that fails may only be cut off from the worker, so the others are tried too.
 pb::ApiResponse FarmClient::ask_once(const pb::ApiRequest& request,
                                      std::chrono::milliseconds timeout) {
+  if (options_.in_process) return options_.in_process(request);
   if (!is_for_a_gateway(request)) return ask_at(presumed_leader(), request, timeout);
   std::set<std::string> tried{gateways_.acquire(presumed_leader())};
   pb::ApiResponse first = ask_at(*tried.begin(), request, timeout);

@@ -39,6 +39,8 @@ class FarmClient {
     // How much longer than that a request with a body is waited for, while its coordinator is
     // alive. To give up on a change would leave it open whether the farm makes it.
     Seconds grace{28};
+    // For a client inside a coordinator: it answers every request, and `farm` is not used.
+    std::function<pb::ApiResponse(const pb::ApiRequest&)> in_process;
   };
 
   // Throws BadInput if the farm's address makes no sense.

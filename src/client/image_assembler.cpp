@@ -79,6 +79,7 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
   if (const FilmParts parts(shot_); parts.lists_objects() && outputs.has_manifest)
     add_manifest(farm, job, parts, image_);
   add_allowed_attribute(job.allowed(), image_);
+  image_.attributes.insert(outputs.attributes.begin(), outputs.attributes.end());
   if (outputs.is_denoised) image_.add_denoised_layer();
   if (outputs.keeps_image) image_.allocate();
   if (!outputs.final_exr.empty()) exr_.emplace(outputs.final_exr, image_, kTileSide);

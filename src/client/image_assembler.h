@@ -19,6 +19,7 @@ class ImageAssembler {
     Viewer* viewer = nullptr;  // It is shown each tile, and needs the image to be kept.
     bool has_manifest = true;  // A Cryptomatte's, which takes a download of the scene's index.
     bool is_denoised = false;  // Its tiles come from a FarmDenoiser, and not from `fetch`.
+    decltype(Image::attributes) attributes;  // For its header, besides the usual ones.
   };
 
   // `job` is the answer about that one job. The image starts black, with no samples.

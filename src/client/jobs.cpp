@@ -14,6 +14,8 @@ using Seconds = FarmClient::Seconds;
 // The pause before asking again for a finished job's tiles that could not be fetched.
 constexpr Seconds kRetryPause = 50ms;
 
+}  // namespace
+
 pb::JobInfo await_news(FarmClient& farm, const pb::JobInfo& job) {
   if (job.state() == pb::JobInfo::DONE) {
     std::this_thread::sleep_for(kRetryPause);
@@ -24,8 +26,6 @@ pb::JobInfo await_news(FarmClient& farm, const pb::JobInfo& job) {
   request.mutable_watch()->set_etag(job.etag());
   return farm.call(request).job();
 }
-
-}  // namespace
 
 pb::FarmInfo look_up_farm(FarmClient& farm) {
   pb::ApiRequest request;
@@ -100,6 +100,14 @@ void check_not_abandoned(const pb::JobInfo& job) {
   }
   if (job.bad_input()) throw BadInput("job {} failed{}", job.job(), reason);
   if (job.state() == pb::JobInfo::FAILED) throw Failure("job {} failed{}", job.job(), reason);
+}
+
+void check_has_an_image(const pb::JobInfo& job) {
+  if (!job.has_sequence()) return;
+  throw BadInput(
+      "{0} is a sequence, whose files the farm writes as {1}; `ferry status {0}` lists the jobs of "
+      "the frames that are being traced",
+      job.job(), job.sequence().write());
 }
 
 const pb::JobInfo& fetchable(const pb::JobInfo& job) {

@@ -10,6 +10,9 @@ pb::JobInfo look_up_job(FarmClient& farm, uint32_t job);
 // The job that renders this one's frame: itself, unless an upgrade has started it again.
 pb::JobInfo look_up_latest(FarmClient& farm, uint32_t job);
 
+// Returns the job once it has changed, or after half a second.
+pb::JobInfo await_news(FarmClient& farm, const pb::JobInfo& job);
+
 // Makes the change once, against the job as it is now. Throws RefusedForNow if another comes first.
 pb::JobInfo change_job(FarmClient& farm, pb::JobChange change);
 
@@ -27,6 +30,8 @@ struct JobRestarted : Failure {
 
 // Throws Failure, with the reason, if it was cancelled or has failed. That may be JobRestarted.
 void check_not_abandoned(const pb::JobInfo& job);
+// Throws BadInput if it is a sequence.
+void check_has_an_image(const pb::JobInfo& job);
 // Returns the job. Throws Failure if its image cannot be had however long one waits.
 const pb::JobInfo& fetchable(const pb::JobInfo& job);
 

@@ -87,13 +87,14 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       rollbacks_(context_, entries),
       library_(context_, membership_, directory_, entries),
       board_(context_, membership_, directory_, library_, entries, [this] { review_jobs_soon(); }),
+      sequences_(context_, directory_, library_, board_, entries, [this] { review_jobs_soon(); }),
       revocations_(context_, entries),
       inheritance_(context_, directory_, library_, entries),
       store_keeper_(context_, membership_, directory_, put_check_, entries),
       backup_maker_(context_, directory_, library_, board_, backup_check_, entries),
       takeover_(context_, entries),
       drainer_(context_, membership_, blob_copier_, record_copier_, library_, board_),
-      api_(context_, membership_, directory_, library_, board_, drainer_),
+      api_(context_, membership_, directory_, library_, board_, sequences_, drainer_),
       elected_at_(runtime.now()) {
   for (const auto& entry : library_.scenes()) {
     if (entry.second.is_shelved()) continue;
@@ -110,6 +111,7 @@ void Leader::load_jobs() {
   if (!board_.load_some())
     return context_.runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
   is_loaded_ = true;
+  sequences_.adopt_jobs();
   backup_maker_.start();
   // Announce the new term. Workers that the last leader still answers would not look for another.
   for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
@@ -316,6 +318,11 @@ void Leader::describe(pb::CoordinatorInfo& info) const {
 // every new leader first records the counts that the workers have.
 bool Leader::may_answer() const { return settled_ && context_.runtime.now() >= arrears_due_; }
 
+bool Leader::may_take_orders() const {
+  return may_answer() && !recall_.expects_news() && !context_.claim.is_lost() &&
+         inheritance_.is_settled();
+}
+
 bool Leader::settle() {
   // An etcd that has gone back in time may not know of every worker, and a restored one knows of
   // none.
@@ -344,6 +351,7 @@ bool Leader::settle() {
 // - membership decides which workers are up, in O(workers).
 // - library decides regions' servers and copies, in O(traced scenes' regions) plus a budget.
 // - jobs decides the lineup, keepers and counts, in O(open jobs) plus a budget of tiles.
+// - sequences makes and writes frames, in O(frames in hand).
 // - storage expires, repairs and collects, within budgets, and at times in O(kept jobs).
 //
 // tests/simulator/leader_work_test.cpp holds a leader of the studio's size to these costs.
@@ -381,6 +389,7 @@ void Leader::review_jobs() {
   if (!may_answer() && std::ranges::none_of(board_.open_jobs(), has_arrears)) arrears_due_ = {};
   relieve_the_hindered();
   send_urgent_plans();
+  if (may_take_orders()) sequences_.review();
 }
 
 // Rays are routed by scene and not by job, so a worker that cannot trace one job is spared all.

@@ -46,6 +46,7 @@ class Leader {
   void forget_worker(WorkerNumber worker);
   void carry_out(const pb::ApiRequest& request, const Reply& reply);
   bool may_answer() const;
+  bool may_take_orders() const;
   bool settle();
   void tick();
   void review_jobs();
@@ -67,6 +68,7 @@ class Leader {
   RollbackDetector rollbacks_;
   SceneLibrary library_;
   JobBoard board_;
+  SequenceBoard sequences_;
   Revocations revocations_;
   Inheritance inheritance_;
   Renewal renewal_{context_, library_, board_, revocations_};

@@ -7,6 +7,7 @@
 #include "base/math/math.h"
 #include "simulator/hoarder.h"
 #include "simulator/janitor.h"
+#include "simulator/outputs.h"
 
 namespace ferry::simulator {
 namespace {
@@ -27,6 +28,7 @@ Farm::Farm(Timeline& timeline, const Scenario& scenario, Sightings& sightings)
       sightings_(sightings),
       ledger_(timeline) {
   if (scenario.has_store) store_location = "bucket";
+  if (scenario.has_sequences) outputs = std::make_shared<OutputFolder>();
   network.latency = scenario.latency;
   network.bytes_per_second = scenario.bytes_per_second;
   etcd.latency = 2 * scenario.latency + scenario.disk_time;
@@ -90,6 +92,7 @@ void Farm::start(Machine& machine) {
       options.pilot_width = 2 * kTileSide + 8;
       options.pilots_small_frames = true;
     }
+    if (outputs) options.outputs = std::make_shared<SimulatedOutputs>(*outputs, node);
     configure(options);
     node.coordinator.emplace(std::move(options), node.process, node.transport, node.metadata);
     return;

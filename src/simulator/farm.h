@@ -11,6 +11,8 @@
 
 namespace ferry::simulator {
 
+struct OutputFolder;
+
 struct Machine {
   enum class Role { kWorker, kCoordinator };
 
@@ -104,8 +106,9 @@ class Farm {
   Network network;
   MetadataCluster etcd;
   Bucket bucket;
-  Bucket moved_bucket;         // At the location "moved".
-  std::string store_location;  // What coordinators are given when they start.
+  Bucket moved_bucket;                    // At the location "moved".
+  std::string store_location;             // What coordinators are given when they start.
+  std::shared_ptr<OutputFolder> outputs;  // If the scenario has sequences.
   // If it is set, a machine's way to the store is this one, so that two farms can share a bucket.
   std::function<std::unique_ptr<ObjectStore>(Machine&)> connect_to_store;
   std::function<void(CoordinatorOptions&)> configure = [](CoordinatorOptions&) {};

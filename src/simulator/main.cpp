@@ -123,6 +123,7 @@ int main(int argc, char** argv) try {
   app.add_flag("--rivals", options.first.rivals,
                "Have artists start together on two scenes that do not fit in memory together");
   app.add_flag("--pilots", options.first.pilots, "Begin every frame with a pilot picture");
+  app.add_flag("--sequences", options.first.sequences, "Also have the farm write a sequence");
   app.add_flag("--relights", options.first.relights, "Also order each frame under other lights");
   app.add_flag("--hoarder", options.first.hoarder,
                "In the end, fill small disks with shots, and see the farm empty itself");

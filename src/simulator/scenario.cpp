@@ -159,6 +159,7 @@ Scenario Variation::scenario() const {
   drawn.has_janitor = janitor;
   drawn.relights = relights;
   drawn.has_pilots = pilots;
+  drawn.has_sequences = sequences;
   drawn.bakes = bakes;
   if (bakes) drawn.memory = max(drawn.memory, 64 * kMegabyte);
   drawn.has_wrangler = wrangler;
@@ -174,16 +175,16 @@ Scenario Variation::scenario() const {
 }
 
 std::string Variation::replay_command() const {
-  return fmt::format("ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}{}{}{}{}", seed,
-                     janitor ? " --janitor" : "", wrangler ? " --wrangler" : "",
-                     bakes ? " --bakes" : "", flood ? " --flood" : "", tight ? " --tight" : "",
-                     hoarder ? " --hoarder" : "", rivals ? " --rivals" : "",
-                     relights ? " --relights" : "", store ? " --store" : "",
-                     cramped ? " --cramped" : "", pilots ? " --pilots" : "",
-                     workers > 0 ? fmt::format(" --workers {}", workers) : "",
-                     faults.empty() ? "" : " --faults " + faults,
-                     copies != 2 ? fmt::format(" --copies {}", copies) : "",
-                     memory > 0 ? fmt::format(" --memory {}", memory) : "");
+  return fmt::format(
+      "ferry_simulator --verbose --seed {}{}{}{}{}{}{}{}{}{}{}{}{}{}{}{}{}", seed,
+      janitor ? " --janitor" : "", wrangler ? " --wrangler" : "", bakes ? " --bakes" : "",
+      flood ? " --flood" : "", tight ? " --tight" : "", hoarder ? " --hoarder" : "",
+      rivals ? " --rivals" : "", relights ? " --relights" : "", store ? " --store" : "",
+      cramped ? " --cramped" : "", pilots ? " --pilots" : "", sequences ? " --sequences" : "",
+      workers > 0 ? fmt::format(" --workers {}", workers) : "",
+      faults.empty() ? "" : " --faults " + faults,
+      copies != 2 ? fmt::format(" --copies {}", copies) : "",
+      memory > 0 ? fmt::format(" --memory {}", memory) : "");
 }
 
 }  // namespace ferry::simulator

@@ -97,6 +97,7 @@ struct Scenario {
   bool has_store = false;
   bool relights = false;
   bool has_pilots = false;
+  bool has_sequences = false;
   bool is_tight = false;    // Every artist uses the grove, which nearly fills the farm.
   bool has_rivals = false;  // The artists use two scenes, which do not fit in memory together.
   bool bakes = false;       // Every other artist has the farm bake a source.
@@ -148,6 +149,9 @@ struct Variation {
   // For a job's stages: every frame begins with a pilot, however small it is
   // (journal/job-stages.md).
   bool pilots = false;
+  // For sequences: a lighter sends one, whose outputs are at times full or away
+  // (journal/sequences.md).
+  bool sequences = false;
 };
 
 }  // namespace ferry::simulator

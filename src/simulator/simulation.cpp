@@ -10,6 +10,7 @@
 #include "simulator/crunch.h"
 #include "simulator/hoarder.h"
 #include "simulator/janitor.h"
+#include "simulator/lighter.h"
 #include "simulator/promises/promise.h"
 #include "simulator/wrangler.h"
 
@@ -70,6 +71,7 @@ class Simulation {
 
     nemesis_.begin();
     place_orders();
+    if (scenario_.has_sequences) send_a_sequence();
     if (scenario_.has_janitor) janitor_.begin();
     if (scenario_.has_wrangler) wrangler_.begin();
     pass(scenario_.storm);
@@ -79,9 +81,11 @@ class Simulation {
     nemesis_.heal();
     useful_rays_.clear();
     for (Artist& artist : artists_) artist.settle_down();
+    if (lighter_) lighter_->settle_down();
     await_artists();
 
     nemesis_.make_amends();
+    if (lighter_) await_the_sequence();
     await(kTimeToRepair, [this] {
       return missing_workers() + missing_copy() + wrangler_.unfinished_drain() + stray_chunk();
     });
@@ -91,6 +95,43 @@ class Simulation {
     if (scenario_.has_store) have_the_store_listed();
     janitor_.clear_out();
     await(kTimeToRepair, [this] { return janitor_.leftover(); });
+  }
+
+  // Some frames share a scene, and every other one has a sky of its own.
+  void send_a_sequence() {
+    RandomStream random = timeline_.story_stream("sequence");
+    const auto shot = [](uint32_t frame, BlobShelf& images) {
+      Shot small = fixed_shot(frame / 3, images);
+      small.seed = frame;
+      small.crop->x1 = 8 + 3 * kTileSide;
+      small.samples = 4;
+      return small;
+    };
+    lighter_.emplace(
+        timeline_, farm_,
+        Lighter::Plan{.key = "lighter/0",
+                      .frames = 4 + random.below(20),
+                      .pose = [run = 1 + random.below(8)](uint32_t frame) { return frame / run; },
+                      .shot = shot,
+                      .is_fickle = scenario_.has(Fault::kFickleClient)});
+    OutputFolder& folder = *farm_.outputs;
+    folder.on_file = std::bind_front(&Lighter::check, &*lighter_);
+    folder.write_time = random.spread(1ms, 3s);
+    timeline_.after(random.between({}, scenario_.storm / 2), [this] { lighter_->begin(); });
+    for (bool* trouble : {&folder.is_away, &folder.is_full}) {
+      const Duration start = random.between({}, scenario_.storm);
+      timeline_.after(start, [trouble] { *trouble = true; });
+      timeline_.after(random.between(start + 1ms, scenario_.storm + 1ms),
+                      [trouble] { *trouble = false; });
+    }
+  }
+
+  void await_the_sequence() {
+    while (!lighter_->is_satisfied()) {
+      await(kLongestStall, [this, before = lighter_->seen().sequence().written()] {
+        return lighter_->seen().sequence().written() > before ? "" : lighter_->describe();
+      });
+    }
   }
 
   // Only a listing finds what a failed put has left, and a new leader need not wait an hour for
@@ -416,6 +457,7 @@ class Simulation {
   size_t turns_of_the_operator_ = 0;
   std::deque<Order> orders_;
   std::deque<Artist> artists_;
+  std::optional<Lighter> lighter_;
   Wrangler wrangler_;
   Janitor janitor_;
   Hoarder hoarder_{timeline_, farm_};

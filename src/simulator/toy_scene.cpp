@@ -317,6 +317,18 @@ ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size, uin
   return scene;
 }
 
+ToyScene bake_pose(uint32_t pose) {
+  ToyScene scene{"animation"};
+  Random random(pose);
+  std::vector<Mesh> meshes = crates(6, kYardRadius, random);
+  const auto plain = std::make_shared<const Material>();
+  for (Mesh& mesh : meshes) mesh.material = plain;
+  add_index(
+      scene,
+      {bake_part(meshes, {}, {}, 4 * kKilobyte, scene.blobs), {}, {{"default", shot_to_json({})}}});
+  return scene;
+}
+
 Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& random,
                BlobShelf& images) {
   Shot shot;

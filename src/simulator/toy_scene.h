@@ -54,6 +54,9 @@ ToyScene bake_harbor(const HarborOptions& options);
 ToyScene bake_crates(std::string name, uint32_t count, uint64_t region_size, uint32_t textures = 0,
                      uint32_t texture_side = 0);
 
+// One frame of an animation: a few crates, which share no blob with another pose.
+ToyScene bake_pose(uint32_t pose);
+
 // A shot of one row of tiles. They are only a few pixels tall, which makes them cheap. Any image
 // that it names is put on the shelf.
 Shot draw_shot(const ToyScene& scene, uint32_t tiles, uint32_t rows, Random& random,

@@ -40,6 +40,11 @@ TEST(Simulation, SurvivesLostWorkers) {
                        {kRetry, kShortOfCopies, kCrashInWrite, kReplica, kAssignedReplica});
 }
 
+TEST(Simulation, WritesEveryFrameOfASequence) {
+  expect_promises_kept({.sequences = true}, 30, {kFrame, kTakeover, kSceneGone});
+  expect_promises_kept({.store = true, .sequences = true}, 10, {kFrame, kSceneGone});
+}
+
 TEST(Simulation, KeepsThePromisesWhenEveryFrameBeginsWithAPilot) {
   expect_promises_kept({.pilots = true}, 30, {kFrame, kPilot, kTakeover, kRetry});
   expect_promises_kept({.store = true, .pilots = true}, 10, {kFrame, kPilot});

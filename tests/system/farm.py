@@ -21,7 +21,8 @@ class FarmTest(FerryTest):
 
     farm = None
 
-    def start_farm(self, workers, threads=1, memory="128MB", replicas="2%", secure=False, copies=2, store=None):
+    def start_farm(self, workers, threads=1, memory="128MB", replicas="2%", secure=False, copies=2, store=None,
+                   outputs=None):
         """By default the tests' small scenes are copied no more freely than a big one would be."""
         if self.farm:
             self.farm.down()
@@ -29,6 +30,7 @@ class FarmTest(FerryTest):
         self.farm = self.enterContext(LocalFarm(FERRY, folder))
         size = ("--workers", workers, "--worker-threads", threads, "--worker-memory", memory)
         extras = (["--secure"] if secure else []) + (["--store", store] if store else [])
+        extras += ["--outputs", outputs] if outputs else []
         self.farm.up(*size, "--copies", copies, "--replicas", replicas, *extras)
         self.addCleanup(self.show_logs_if_failed, self.farm)
         return self.farm

@@ -47,6 +47,13 @@ bool has_changed_since(const std::filesystem::path& path, Clock::time_point sinc
   return changed > since && changed <= Clock::now();
 }
 
+bool was_saved_after(const struct stat& status, double unix_seconds) {
+  const Clock::time_point saved =
+      Clock::from_time_t(status.st_mtim.tv_sec) + std::chrono::nanoseconds(status.st_mtim.tv_nsec);
+  return std::chrono::duration<double>(saved.time_since_epoch()).count() > unix_seconds &&
+         saved <= Clock::now();
+}
+
 // A backup's hard link, or a new mode, changes a file's status but not its folder's.
 bool has_arrived_since(const std::filesystem::path& path, Clock::time_point since) {
   std::error_code ignored;
@@ -112,7 +119,8 @@ void FileVersions::watch(const std::function<void()>& read) {
   first_read_.merge(newly_read_);
   for (const auto& [path, version] : first_read_) {
     struct stat status {};
-    if (::stat(path.c_str(), &status) == 0 && Version::of(status) != version) refuse(path);
+    if (::stat(path.c_str(), &status) != 0) continue;
+    if (Version::of(status) != version || was_saved_after(status, saved_before_)) refuse(path);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
+#include <limits>
 #include <map>
 #include <set>
 #include <vector>
@@ -49,6 +50,10 @@ class FileVersions {
   // under the name of one that an earlier call read, since it may hide that on a search path.
   void watch(const std::function<void()>& read);
 
+  // From now on `watch` also throws for a file that was saved after that time. So a sequence that
+  // began then keeps to one version, though several processes read its frames.
+  void began_at(double unix_seconds) { saved_before_ = std::min(saved_before_, unix_seconds); }
+
   // Whether a file has been saved, replaced or removed since it was read, or one that was
   // missing has appeared, or a family has other members.
   bool is_out_of_date() const;
@@ -66,6 +71,7 @@ class FileVersions {
   static Families with_present_members(Families families);
 
   std::chrono::system_clock::time_point began_;
+  double saved_before_ = std::numeric_limits<double>::infinity();
   std::map<std::filesystem::path, Version> first_read_;
   std::map<std::filesystem::path, Version> newly_read_;  // Since `watch` last checked.
   std::set<std::string> names_;                          // Of `first_read_`, without their folders.

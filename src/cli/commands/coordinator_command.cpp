@@ -7,6 +7,7 @@
 #include "cli/options/coordinator_access.h"
 #include "cli/options/node_options.h"
 #include "cli/options/options.h"
+#include "client/outputs/frame_writer.h"
 #include "coordinator/coordinator.h"
 #include "coordinator/election/coordinator_registry.h"
 #include "coordinator/gateway/gateway.h"
@@ -39,6 +40,7 @@ struct CoordinatorCommand {
   JobLimits limits;
   uint32_t copies = CoordinatorOptions().copies;
   std::string store;
+  std::string outputs;
 };
 
 // A Gateway with a loop and a port of its own. Its methods may be called from any thread.
@@ -174,6 +176,9 @@ void run_coordinator(const CoordinatorCommand& command) {
                              .open_store = std::bind_front(open_object_store, std::ref(runtime))};
   if (security)
     options.pool_revocations = std::bind_front(&TokenCache::pool_revocations, security->tokens);
+  const auto writer =
+      command.outputs.empty() ? nullptr : std::make_shared<FrameWriter>(runtime, command.outputs);
+  options.outputs = writer;
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
   std::optional<RevocationList> revocations;
@@ -219,6 +224,7 @@ void run_coordinator(const CoordinatorCommand& command) {
       return "";
     };
   }
+  if (writer) writer->connect(handle);
   const HttpServer server(command.http, security, handle);
   const std::jthread rotation =
       command.logs.empty() ? std::jthread() : keep_rotating_logs(command.logs);
@@ -259,6 +265,7 @@ void add_coordinator_command(CLI::App& program) {
   });
   add_copies_option(command, [options](uint32_t copies) { options->copies = copies; });
   add_store_option(command, [options](const std::string& store) { options->store = store; });
+  add_outputs_option(command, [options](const std::string& place) { options->outputs = place; });
   command
       .add_option(
           "--rotate-logs", options->logs,

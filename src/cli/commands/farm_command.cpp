@@ -61,6 +61,7 @@ void add_farm_command(CLI::App& program) {
   add_dir_option(up, options->dir);
   add_worker_options(up, options->changes);
   add_store_option(up, [options](const std::string& store) { options->changes.store = store; });
+  add_outputs_option(up, [options](const std::string& place) { options->changes.outputs = place; });
   up.add_flag(
       "--secure", options->changes.secure,
       "Make secrets in DIR/secrets, and run as a farm of many machines does, with a key, TLS "

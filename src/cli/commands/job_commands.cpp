@@ -25,6 +25,7 @@ void preview(const JobOptions& options, const std::string& output,
   finishing.check(output);
   FarmClient farm = options.farm.connect();
   pb::JobInfo job = look_up_job(farm, options.job);
+  check_has_an_image(job);
   // A job that another has replaced keeps its samples, to compare with that one's.
   const bool was_replaced = job.superseded_by() != 0 || job.restarted_as() != 0;
   if (!was_replaced || job.progress() == 0) check_not_abandoned(job);

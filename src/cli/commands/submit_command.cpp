@@ -6,6 +6,7 @@
 #include "cli/commands/farm_scenes.h"
 #include "cli/commands/local_scene.h"
 #include "cli/commands/order_options.h"
+#include "cli/commands/sequence_sender.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
 #include "client/jobs.h"
@@ -27,6 +28,7 @@ struct SubmitOptions {
   ShotOptions shot;
   FramesOption frames;
   OrderOptions order;
+  SequenceOptions sequence;
   // This frees the farm from a try that the artist has given up. It is off because it cancels an
   // accepted job. Turn it on when trying one shot again and again.
   // journal/live-lighting.md uses the mechanism, and journal/bugs/supersede-cancels-other-shot.md
@@ -40,9 +42,11 @@ class FrameScenes {
  public:
   FrameScenes(FarmClient& farm, const SubmitOptions& options) : farm_(farm), options_(options) {}
 
+  bool has(FrameNumber frame) const {
+    return scene_ && (!is_animated_ || options_.shot.reads_alike(options_.import, frame, frame_));
+  }
   const SceneOutline& of(FrameNumber frame) {
-    if (scene_ && (!is_animated_ || options_.shot.reads_alike(options_.import, frame, frame_)))
-      return *scene_;
+    if (has(frame)) return *scene_;
     scene_ = is_local_scene(options_.scene) ? push(frame) : find();
     frame_ = frame;
     return *scene_;
@@ -78,8 +82,8 @@ class FrameScenes {
 };
 
 // It names the scene by its id, as a name could come to mean another scene between two tries.
-uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
-               const SubmitOptions& options) {
+SequenceSender::Frame request_for(const SceneOutline& scene, FrameNumber frame,
+                                  const SubmitOptions& options) {
   ChosenShot chosen = options.shot.choose(scene.shots, frame, options.import,
                                           reading_of(options.scene, options.frames));
   options.order.finishing().request_layers(chosen.shot);
@@ -93,8 +97,14 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
   // The frame of a sequence is no try, so a later --supersede must not take it for one.
   request.set_shot_name(chosen.label(options.import.frame) + (frame ? " (frames)" : ""));
   if (!frame) request.set_shot_source(chosen.source(options.import.frame));
+  return {std::move(request), chosen.files};
+}
+
+uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
+               const SubmitOptions& options) {
+  auto [request, images] = request_for(scene, frame, options);
   if (options.supersede) request.set_supersedes(previous_try(look_up_farm(farm), request));
-  const pb::JobInfo job = options.order.place(farm, std::move(request), *chosen.files, frame);
+  const pb::JobInfo job = options.order.place(farm, std::move(request), *images, frame);
   if (options.supersede) print_note("{}\n", fate_of_previous_try(farm, job));
   return job.job();
 }
@@ -115,6 +125,25 @@ uint32_t push_and_place(FarmClient& farm, FrameScenes& scenes, FrameNumber frame
   }
   throw RefusedForNow("{}: its scene was removed from the farm each time that it was pushed",
                       options.scene);
+}
+
+void submit_sequence(const SubmitOptions& options) {
+  check_import_options(options.scene, options.import);
+  SequenceSender sender(options.sequence, options.frames, options.order);
+  const Clock::time_point start = Clock::now();
+  FarmClient farm = options.order.connect();
+  FrameScenes scenes(farm, options);
+  const auto read = [&](int frame) { return request_for(scenes.of(frame), frame, options); };
+  const auto forget = [&] {
+    scenes.forget();
+    return is_local_scene(options.scene);
+  };
+  const uint32_t number = sender
+                              .send(farm, {read, [&](int frame) { return scenes.has(frame); },
+                                           forget, options.shot.versions()})
+                              .job();
+  if (options.order.detaches()) fmt::print("{}\n", number);
+  options.order.await(farm, number, start);
 }
 
 // A refusal is final only if there is no frame of its own to wait for.
@@ -177,9 +206,20 @@ void add_submit_command(CLI::App& program) {
           "Cancel your previous try, if this one is accepted: your latest job on this file or "
           "name with the same --shot and --time. A shot file goes by its whole path")
       ->excludes("--frames");
+  options->sequence.add_to(command);
+  command
+      .add_option_function<double>(
+          "--saved-before", [options](double time) { options->shot.versions().began_at(time); },
+          "Exit 2 if any file of the source was saved after this Unix time. With it, frames that "
+          "are submitted one by one are all of one version")
+      ->type_name("SECONDS")
+      ->needs("--frames");
   command.footer(
       "The image equals that of `ferry render`, bit for bit. Ctrl-C leaves the job running.");
-  command.callback([options] { submit(*options); });
+  command.callback([options] {
+    if (options->sequence.write) return submit_sequence(*options);
+    submit(*options);
+  });
 }
 
 }  // namespace ferry

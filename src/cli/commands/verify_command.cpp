@@ -154,6 +154,7 @@ void verify(const VerifyOptions& options) {
   mallopt(M_ARENA_MAX, 1);
   FarmClient farm = options.farm.connect();
   const pb::JobInfo job = look_up_latest(farm, options.job);
+  check_has_an_image(job);
   check_not_abandoned(job);
   if (job.state() != pb::JobInfo::DONE && job.least_samples() < job.samples())
     throw RefusedForNow("job {} is not done yet", job.job());

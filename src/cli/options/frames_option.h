@@ -24,11 +24,14 @@ class FramesOption {
 
   // One still, if the option was not given.
   const std::vector<FrameNumber>& frames() const { return frames_; }
+  // As it was given.
+  const std::string& text() const { return text_; }
   // The `time_of` each frame.
   std::vector<OutputFrame> times(const ImportOptions& given) const;
 
  private:
   std::vector<FrameNumber> frames_ = {std::nullopt};
+  std::string text_;
 };
 
 // "1-24", "1-99x2", "-8--2" or "1,5,9-12". Throws BadInput.

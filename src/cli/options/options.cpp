@@ -153,13 +153,14 @@ void add_store_option(CLI::App& command, std::function<void(const std::string&)>
       ->type_name("DIR|s3://BUCKET[/PREFIX]");
 }
 
-uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most) {
-  uint64_t number = 0;
-  const auto [end, error] = std::from_chars(text.begin(), text.end(), number);
-  if (error != std::errc() || end != text.end() || number < least || number > most) {
-    throw BadInput("'{}' is not a whole number from {} to {}", text, least, most);
-  }
-  return number;
+void add_outputs_option(CLI::App& command, std::function<void(const std::string&)> take) {
+  const auto parse = [take = std::move(take)](const std::string& text) {
+    take(normal_store_location(text, "the place for outputs"));
+  };
+  add_parsed_option(command, "--outputs", parse,
+                    "Where the farm may write the frames of sequences: a folder that every "
+                    "coordinator has, or an S3 bucket. Any artist may replace any image there")
+      ->type_name("DIR|s3://BUCKET[/PREFIX]");
 }
 
 std::optional<uint64_t> parse_worker_memory(const std::string& text) {

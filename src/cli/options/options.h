@@ -7,6 +7,8 @@
 #include <string>
 
 // Options that several commands share. What they write to must outlive the parse.
+#include "base/whole_number.h"
+
 namespace ferry {
 
 struct BakeOptions;
@@ -36,9 +38,7 @@ void add_import_options(CLI::App& command, ImportOptions& options);
 void add_replicas_option(CLI::App& command, std::function<void(const std::string&)> take);
 void add_copies_option(CLI::App& command, std::function<void(uint32_t)> take);
 void add_store_option(CLI::App& command, std::function<void(const std::string&)> take);
-
-// Decimal digits alone, from `least` to `most`. Throws BadInput.
-uint64_t parse_whole_number(std::string_view text, uint64_t least, uint64_t most);
+void add_outputs_option(CLI::App& command, std::function<void(const std::string&)> take);
 
 // A size, or nothing for "cgroup". Throws BadInput.
 std::optional<uint64_t> parse_worker_memory(const std::string& text);

@@ -59,6 +59,8 @@ class ShotOptions {
                                    FrameNumber frame = {}) const;
   // The same for the shot that --shot names.
   ImportOptions import_options(const ImportOptions& given, FrameNumber frame = {}) const;
+  // Of the source files that the frames of a sequence have read.
+  FileVersions& versions() const { return *versions_; }
   // Whether one reading of an animated source serves both frames.
   bool reads_alike(const ImportOptions& given, FrameNumber one, FrameNumber other) const;
   // The warnings of a bake that do not concern this shot, since its file has its own camera or

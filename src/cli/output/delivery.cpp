@@ -9,6 +9,7 @@
 #include "cli/options/options.h"
 #include "cli/output/job_json.h"
 #include "cli/output/progress_bar.h"
+#include "cli/output/sequence_progress.h"
 #include "client/finishing/denoiser.h"
 #include "client/finishing/farm_denoiser.h"
 #include "protocol/api/farm_report.h"
@@ -105,7 +106,8 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
                      std::optional<Clock::time_point> submitted) const {
   for (;;) {
     try {
-      return deliver(farm, option, number, submitted);
+      if (!deliver(farm, option, number, submitted)) await_sequence(farm, option, number);
+      return;
     } catch (const JobRestarted& news) {
       print_note("note: {}.\n", news.what());
       number = look_up_job(farm, number).restarted_as();
@@ -166,7 +168,8 @@ void Delivery::receive(FarmClient& farm, const pb::JobInfo& job, Arrival& arriva
   }
 }
 
-void Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
+// Returns false, having done nothing, if the job is a sequence.
+bool Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
                        std::optional<Clock::time_point> submitted) const {
   const std::string to_fetch =
       option.suggest(fmt::format("wait {} -o {}", number, output_.empty() ? "FILE.exr" : output_));
@@ -175,6 +178,8 @@ void Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
                                      to_fetch, option.suggest(fmt::format("cancel {}", number))));
   if (!output_.empty()) farm.expect_bulk_data();
   pb::JobInfo job = look_up_job(farm, number);
+  if (!output_.empty() || !stats_.empty() || display_.viewer() != nullptr) check_has_an_image(job);
+  if (job.has_sequence()) return false;
   check_not_abandoned(job);
   const bool was_warned = submitted && job.copies() == 1;  // By the submit.
   Arrival arrival;
@@ -211,6 +216,7 @@ void Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
   }
   if (job.short_of_copies() && !was_warned)
     print_note("warning: on the farm, {}; `ferry doctor farm` says more\n", describe_copies(job));
+  return true;
 }
 
 }  // namespace ferry

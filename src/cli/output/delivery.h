@@ -40,7 +40,7 @@ class Delivery {
   bool denoises() const { return finishing_.denoises() && !output_.empty(); }
   void follow(FarmClient& farm, const pb::JobInfo& job, bool wants_tiles, Arrival& arrival) const;
   void receive(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const;
-  void deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
+  bool deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
                std::optional<FarmClient::Clock::time_point> submitted) const;
 
   std::string output_;

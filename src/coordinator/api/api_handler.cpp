@@ -21,20 +21,15 @@ void check_size(const pb::BlobRef& image, uint64_t bytes) {
 
 }  // namespace
 
-struct ApiHandler::Submission {
-  pb::JobRecord record;
-  std::shared_ptr<const Bytes> shot;
-  RecordedShots::Packed packed;  // Null if etcd is not to have the shot.
-};
-
 ApiHandler::ApiHandler(LeaderContext& context, const Membership& membership,
                        BlobDirectory& directory, SceneLibrary& library, JobBoard& board,
-                       Drainer& drainer)
+                       SequenceBoard& sequences, Drainer& drainer)
     : context_(context),
       membership_(membership),
       directory_(directory),
       library_(library),
       board_(board),
+      sequences_(sequences),
       drainer_(drainer),
       bakes_(context, membership, directory, library),
       heat_maps_(context, membership, library) {
@@ -46,7 +41,7 @@ void ApiHandler::handle(pb::ApiRequest request, const Reply& reply) {
   const std::optional<uint32_t> number = job_to_own(request);
   if (!number) return reply.catching([&] { dispatch(request, reply); })();
   context_.election.confirm(reply.catching([this, request, reply, number = *number] {
-    const std::string& artist = board_.find(board_.latest(number)).record().artist();
+    const std::string artist = artist_of_job(number);
     if (artist == request.caller().name()) return dispatch(request, reply);
     reply.fail(
         pb::ApiResponse::FORBIDDEN,
@@ -100,12 +95,20 @@ void ApiHandler::dispatch_confirmed(pb::ApiRequest request, const Reply& reply) 
       return watcher_.watch(request.watch(), reply);
     case pb::ApiRequest::kCancel: {
       const uint32_t number = board_.latest(request.cancel().job());
-      board_.find(number).end(pb::JobRecord::CANCELLED, "");
+      if (Sequence* sequence = sequences_.find(number)) {
+        sequence->end(pb::JobRecord::CANCELLED);
+      } else {
+        job_to_change(number).end(pb::JobRecord::CANCELLED, "");
+      }
       return show_job(number, reply);
     }
     case pb::ApiRequest::kChange: {
       const uint32_t number = board_.latest(request.change().job());
-      board_.find(number).change(request.change());
+      if (Sequence* sequence = sequences_.find(number)) {
+        sequence->change(request.change());
+      } else {
+        job_to_change(number).change(request.change());
+      }
       return show_job(number, reply);
     }
     case pb::ApiRequest::kChangeWorker: return drainer_.change(request.change_worker(), reply);
@@ -138,12 +141,15 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
   }
   if (!is_printable(request.scene_name())) throw BadInput("a scene's name must be printable");
   request.set_supersedes(board_.latest(request.supersedes()));
+  if (sequences_.find(request.refines()) != nullptr)
+    return show_job(sequences_.refine(request), reply);
   if (request.refines() != 0) return refine(request, reply);
   if (const std::optional<std::string> id = library_.id_named(request.scene());
       id && !request.name_was_removed()) {
     request.set_scene_name(request.scene());
     request.set_scene(*id);
   }
+  if (request.has_sequence()) return submit_sequence(std::move(request), reply);
   complete_shot(std::move(request), reply);
 }
 
@@ -342,6 +348,7 @@ void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
         !store.has(shot))
       return await_storing(submission, {shot}, context_.runtime.now() + kCallTimeout, reply);
     if (!error.empty()) return reply.try_again(error);
+    if (submission.accept) return submission.accept(reply);
     const pb::JobRecord* twin = board_.twin_of(submission.record);
     if (twin != nullptr) return show_job(twin->number(), reply);
     show_job(board_.add(submission.record, submission.shot, submission.packed), reply);
@@ -415,6 +422,23 @@ void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
   if (may_remove) library_.remove(scene, removal.name(), removal.change_key(), !artist.empty());
 }
 
+std::string ApiHandler::artist_of_job(uint32_t number) {
+  if (const Sequence* sequence = sequences_.find(number)) return sequence->intended().artist();
+  return board_.find(board_.latest(number)).record().artist();
+}
+
+Job& ApiHandler::job_to_change(uint32_t number) {
+  Job& job = board_.find(number);
+  if (const uint32_t sequence = job.record().sequence(); sequence != 0)
+    throw BadInput("job {} is a frame of sequence {}; change or cancel that", number, sequence);
+  return job;
+}
+
+uint32_t ApiHandler::etag_of(uint32_t number) {
+  if (const Sequence* sequence = sequences_.find(number)) return sequence->etag();
+  return JobWatcher::etag_of(board_.find(number));
+}
+
 // Whether the job has expired, and the job as which it was started again has not.
 bool ApiHandler::is_only_a_pointer(uint32_t number) const {
   return !board_.jobs().contains(number) && board_.latest(number) != number;
@@ -422,6 +446,11 @@ bool ApiHandler::is_only_a_pointer(uint32_t number) const {
 
 pb::ApiResponse ApiHandler::describe_job(uint32_t number) {
   pb::ApiResponse response;
+  if (const Sequence* sequence = sequences_.find(number)) {
+    if (sequence->record().number() == 0) throw NotYetKnown("the sequence is being recorded");
+    *response.mutable_job() = sequence->info(true);
+    return response;
+  }
   if (is_only_a_pointer(number)) {
     pb::JobInfo& info = *response.mutable_job();
     info.set_job(number);
@@ -476,12 +505,17 @@ pb::FarmInfo ApiHandler::describe_workers() const {
 pb::FarmInfo ApiHandler::describe_farm() const {
   pb::FarmInfo farm = describe_workers();
   for (const auto& entry : library_.scenes()) *farm.add_scenes() = library_.info(entry.second);
-  std::vector<const Job*> listed;
+  std::multimap<std::pair<uint32_t, int>, pb::JobInfo> listed;
   for (const auto& [number, job] : board_.jobs()) {
-    if (!job.has_ended() || !job.record().transient()) listed.push_back(&job);
+    if (job.record().sequence() == 0 && (!job.has_ended() || !job.record().transient()))
+      listed.emplace(listing_order(job.record()), board_.info(job, false));
   }
-  std::ranges::stable_sort(listed, {}, [](const Job* job) { return listing_order(job->record()); });
-  for (const Job* job : listed) *farm.add_jobs() = board_.info(*job, false);
+  for (const auto& [number, sequence] : sequences_.all()) {
+    if (sequence.record().number() != 0)
+      listed.emplace(std::pair(sequence.record().place(), 0), sequence.info(false));
+  }
+  for (auto& entry : listed) *farm.add_jobs() = std::move(entry.second);
+  if (context_.options.outputs) farm.set_outputs(context_.options.outputs->location());
   *farm.mutable_room() = board_.room();
   if (context_.store.exists()) {
     pb::StoreInfo& store = *farm.mutable_store();
@@ -492,7 +526,7 @@ pb::FarmInfo ApiHandler::describe_farm() const {
   }
   farm.set_backlog_thread_seconds(board_.backlog());
   farm.mutable_room()->set_record_bytes(context_.election.record_bytes());
-  farm.mutable_room()->set_most_scenes(kMaxScenes);
+  farm.mutable_room()->set_most_scenes(kMaxScenes + library_.count_past_scenes());
   return farm;
 }
 

@@ -6,6 +6,7 @@
 #include "coordinator/api/region_heat_map.h"
 #include "coordinator/drain/drainer.h"
 #include "coordinator/scenes/scene_library.h"
+#include "coordinator/sequences/sequence_board.h"
 
 namespace ferry {
 
@@ -14,14 +15,21 @@ namespace ferry {
 class ApiHandler {
  public:
   ApiHandler(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
-             SceneLibrary& library, JobBoard& board, Drainer& drainer);
+             SceneLibrary& library, JobBoard& board, SequenceBoard& sequences, Drainer& drainer);
 
   void handle(pb::ApiRequest request, const Reply& reply);
   pb::FarmInfo describe_farm() const;
   BakeApi& bakes() { return bakes_; }
 
  private:
-  struct Submission;
+  struct Submission {
+    pb::JobRecord record;
+    std::shared_ptr<const Bytes> shot;
+    RecordedShots::Packed packed;  // Null if etcd is not to have the shot.
+    // If it is set, it is called once the blobs are safe, and no job is made.
+    std::function<void(const Reply&)> accept;
+  };
+  struct SequenceRequest;
 
   std::string scene_meant(const pb::ApiRequest& request, const std::string& scene) const;
   void dispatch(const pb::ApiRequest& request, const Reply& reply);
@@ -29,6 +37,11 @@ class ApiHandler {
   void submit(pb::SubmitRequest request, const Reply& reply);
   void complete_shot(pb::SubmitRequest request, const Reply& reply);  // api_handler_shots.cpp
   void submit_frame(const pb::SubmitRequest& request, const Reply& reply);
+  // These three are in api_handler_sequences.cpp.
+  void submit_sequence(pb::SubmitRequest request, const Reply& reply);
+  void take_next_reel(const std::shared_ptr<const SequenceRequest>& asked, const Reply& reply);
+  void secure_reel(const std::shared_ptr<const SequenceRequest>& asked,
+                   const std::shared_ptr<const NewReel>& reel, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
   void check_names(const Submission& submission, const std::shared_ptr<const Shot>& shot,
                    const pb::BlobRef& index, const Reply& reply);
@@ -42,6 +55,9 @@ class ApiHandler {
   void remove(const pb::ApiRequest& request, const Reply& reply);
   uint64_t file_meant_by(const std::string& name, const HeldScene& scene) const;
   void remove(HeldScene& scene, const pb::RemoveRequest& removal, const std::string& artist);
+  std::string artist_of_job(uint32_t number);
+  Job& job_to_change(uint32_t number);
+  uint32_t etag_of(uint32_t number);
   bool is_only_a_pointer(uint32_t number) const;
   pb::ApiResponse describe_job(uint32_t number);
   void show_job(uint32_t number, const Reply& reply);
@@ -54,10 +70,12 @@ class ApiHandler {
   BlobDirectory& directory_;
   SceneLibrary& library_;
   JobBoard& board_;
+  SequenceBoard& sequences_;
   Drainer& drainer_;
   BakeApi bakes_;
   RegionHeatMap heat_maps_;
-  JobWatcher watcher_{context_, board_, [this](uint32_t job) { return describe_job(job); }};
+  JobWatcher watcher_{context_, [this](uint32_t job) { return etag_of(job); },
+                      [this](uint32_t job) { return describe_job(job); }};
   AwaitedUploads uploads_;
   Lifetime lifetime_;
 };

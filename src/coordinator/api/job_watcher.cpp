@@ -20,8 +20,7 @@ void JobWatcher::review(const std::shared_ptr<Watch>& watch, bool is_due) {
   watch->is_answered = true;  // If the step below throws, the error is the answer.
   watch->reply.catching([&] {
     const uint32_t job = watch->request.job();
-    if (is_due || etag_of(board_.find(job)) != watch->request.etag())
-      return watch->reply.send(describe_(job));
+    if (is_due || tag_(job) != watch->request.etag()) return watch->reply.send(describe_(job));
     watch->is_answered = false;
     context_.election.after_next_write(lifetime_.guard([this, watch] { review(watch, false); }));
   })();

@@ -13,9 +13,10 @@ class JobWatcher {
   static constexpr Duration kMostWait = 400ms;
 
   using Describe = std::function<pb::ApiResponse(uint32_t job)>;
+  using Tag = std::function<uint32_t(uint32_t job)>;
 
-  JobWatcher(LeaderContext& context, JobBoard& board, Describe describe)
-      : context_(context), board_(board), describe_(std::move(describe)) {}
+  JobWatcher(LeaderContext& context, Tag tag, Describe describe)
+      : context_(context), tag_(std::move(tag)), describe_(std::move(describe)) {}
 
   // A hash of the job's recorded counts and its ending. It is the same under any leader.
   static uint32_t etag_of(const Job& job);
@@ -33,7 +34,7 @@ class JobWatcher {
   void review(const std::shared_ptr<Watch>& watch, bool is_due);
 
   LeaderContext& context_;
-  JobBoard& board_;
+  const Tag tag_;
   const Describe describe_;
   Lifetime lifetime_;
 };

@@ -16,6 +16,8 @@ StoreNeeds::StoreNeeds(LeaderContext& context, const BlobDirectory& directory,
     : context_(context), directory_(directory), library_(library) {
   for (const auto& entry : library.scenes()) add(entry.second, board);
   for (const auto& entry : board.jobs()) add(entry.second, board);
+  for (const auto& entry : board.held_for_later())
+    add_shot(entry.second.first, Worth::kVital, board);
 }
 
 void StoreNeeds::add(const HeldScene& scene, JobBoard& board) {
@@ -34,18 +36,22 @@ void StoreNeeds::add(const HeldScene& scene, JobBoard& board) {
   if (scene.is_readable()) need.unread_index = record.index();
 }
 
-// A restored farm goes on from an unfinished job's packs, so those are pinned too.
-void StoreNeeds::add(const Job& job, JobBoard& board) {
-  const pb::JobRecord& record = job.record();
+StoreNeeds::Need& StoreNeeds::add_shot(const pb::JobRecord& record, Worth worth, JobBoard& board) {
   std::vector<BlobId> ids = job_blobs(record);
   if (record.transient() || board.shots().is_recorded(ids.front())) {
     needs_.push_back({.blobs = shared({ids.front()}), .worth = Worth::kOptional});
     ids.erase(ids.begin());
   }
-  Need& need = needs_.emplace_back(Need{.scene = job.scene().record().name(),
-                                        .job = record.number(),
-                                        .blobs = shared(std::move(ids)),
-                                        .worth = job.has_ended() ? Worth::kSpare : Worth::kVital});
+  return needs_.emplace_back(Need{.scene = library_.scenes().at(record.scene()).record().name(),
+                                  .job = record.number(),
+                                  .blobs = shared(std::move(ids)),
+                                  .worth = worth});
+}
+
+// A restored farm goes on from an unfinished job's packs, so those are pinned too.
+void StoreNeeds::add(const Job& job, JobBoard& board) {
+  const pb::JobRecord& record = job.record();
+  Need& need = add_shot(record, job.has_ended() ? Worth::kSpare : Worth::kVital, board);
   if (!job.image().is_for_the_store()) return;
   need.image = job.id();
   const bool was_lost_before_any_store =

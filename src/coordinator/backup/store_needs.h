@@ -42,6 +42,7 @@ class StoreNeeds {
 
   void add(const HeldScene& scene, JobBoard& board);
   void add(const Job& job, JobBoard& board);
+  Need& add_shot(const pb::JobRecord& record, Worth worth, JobBoard& board);
   bool lacks(const Need& need, const BlobId& id) const;
   static std::string describe_lack_of_blobs(const Need& need);
   void read_index(Need& need);

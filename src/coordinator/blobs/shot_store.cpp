@@ -257,15 +257,20 @@ bool ShotStore::mend(const BlobId& id, const Blob& blob, bool is_needed, BlobCop
   Need need = is_needed ? Need::kJob : Need::kRepair;
   if (blob.bytes <= kLargeShotBytes) need = Need::kVital;
   if (!recorded_.has(id)) return copier.mend(name, need);
-  return copier.mend(name, need, [&](const std::function<void(Result<Bytes>)>& done) {
-    context_.runtime.offload(
-        Runtime::Pool::kCompute,
-        [name, packed = recorded_.all().at(id)] { return RecordedShots::unpack(*packed, name); },
-        lifetime_.guard([this, id, done](Result<Bytes> text) {
-          if (!text.value) recorded_.erase(id);
-          done(std::move(text));
-        }));
-  });
+  return copier.mend(name, need, std::bind_front(&ShotStore::read, this, name));
+}
+
+void ShotStore::read(const pb::BlobRef& shot, const std::function<void(Result<Bytes>)>& done) {
+  const BlobId id = blob_id(shot);
+  if (!recorded_.has(id))
+    return download_blob(context_.endpoint, shot, directory_.sources(id), lifetime_.guard(done));
+  context_.runtime.offload(
+      Runtime::Pool::kCompute,
+      [shot, packed = recorded_.all().at(id)] { return RecordedShots::unpack(*packed, shot); },
+      lifetime_.guard([this, id, done](Result<Bytes> text) {
+        if (!text.value) recorded_.erase(id);
+        done(std::move(text));
+      }));
 }
 
 }  // namespace ferry

@@ -42,6 +42,8 @@ class ShotStore {
   // Writes a shot to etcd, unless it is there. Throws NoRoom if those of unfinished jobs fill it.
   void record(const BlobId& shot, const RecordedShots::Packed& packed,
               const IsUnfinished& is_unfinished);
+  // Gets a shot's text from etcd's copy, or else from a worker or the store.
+  void read(const pb::BlobRef& shot, const std::function<void(Result<Bytes>)>& done);
   bool is_recorded(const BlobId& shot) const { return recorded_.has(shot); }
   bool is_needed(const BlobId& id, const IsUnfinished& is_unfinished) const {
     return blobs_.contains(id) && blobs_.at(id).is_needed(is_unfinished);

@@ -27,6 +27,7 @@ JobBoard::JobBoard(LeaderContext& context, const Membership& membership,
       library_(library),
       on_new_job_(std::move(on_new_job)),
       shots_(context, membership, directory, entries) {
+  library.has_ended = [this](uint32_t job) { return !is_unfinished(job); };
   for (auto entry = entries.lower_bound(Job::kPrefix);
        entry != entries.end() && entry->first.starts_with(Job::kPrefix); ++entry) {
     const uint32_t number = Job::number_in_key(entry->first);
@@ -103,7 +104,7 @@ bool JobBoard::load_some() {
 
 // Call it in the jobs' listing order, so that a restart takes over from the job before it.
 void JobBoard::note_names(const pb::JobRecord& record) {
-  numbers_by_key_[record.request_key()] = record.number();
+  if (record.sequence() == 0) numbers_by_key_[record.request_key()] = record.number();
   for (const uint32_t earlier : record.restarts()) restarted_[earlier] = record.number();
 }
 
@@ -131,6 +132,12 @@ Job& JobBoard::find(uint32_t number) {
   }
   if (const auto aside = set_aside_.find(number); aside != set_aside_.end())
     throw Failure("job {} cannot be read: {}; submit it again", number, aside->second.why);
+  if (is_a_sequence(number)) {
+    throw BadInput(
+        "{0} is a sequence, which has no image of its own; `ferry status {0}` lists "
+        "the jobs of its frames",
+        number);
+  }
   if (restarted_.contains(number))
     throw NotFound("job {} was {}", number, Job::describe_restart(latest(number)));
   if (number > 0 && context_.may_lack_records) {
@@ -214,13 +221,34 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
                        const RecordedShots::Packed& packed) {
   record.set_supersedes(latest(record.supersedes()));
   check_room(record);
-  library_.find_by_id(record.scene());  // It throws if the scene has been removed.
-  if (packed) {
-    const auto unfinished = std::bind_front(&JobBoard::is_unfinished, this);
-    shots_.check_share(record, packed, unfinished);
-    shots_.record(blob_id(record.shot()), packed, unfinished);
-  }
+  // This throws if the scene has been removed, which does not stop a sequence that was accepted.
+  if (record.sequence() == 0) library_.find_by_id(record.scene());
+  if (packed) record_shot(record, packed);
   return enter(std::move(record), shot);
+}
+
+void JobBoard::record_shot(const pb::JobRecord& record, const RecordedShots::Packed& packed) {
+  const auto unfinished = std::bind_front(&JobBoard::is_unfinished, this);
+  shots_.check_share(record, packed, unfinished);
+  shots_.record(blob_id(record.shot()), packed, unfinished);
+}
+
+void JobBoard::hold_for_later(const pb::JobRecord& needs) {
+  library_.scenes().at(needs.scene()).pin(needs.number());
+  shots_.add(needs);
+  for_later_[{needs.number(), needs.place()}] = {needs,
+                                                 context_.holds.hold_shot(job_blobs(needs), false)};
+}
+
+void JobBoard::release(const pb::JobRecord& needs) {
+  shots_.remove(needs);
+  for_later_.erase({needs.number(), needs.place()});
+  const auto has_the_scene = [&](const auto& entry) {
+    return entry.second.first.scene() == needs.scene();
+  };
+  if (std::none_of(for_later_.lower_bound({needs.number(), 0}),
+                   for_later_.upper_bound({needs.number(), UINT32_MAX}), has_the_scene))
+    library_.scenes().at(needs.scene()).unpin(needs.number());
 }
 
 void JobBoard::restart_some() {
@@ -271,8 +299,10 @@ pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
 }
 
 bool JobBoard::is_unfinished(uint32_t number) const {
-  const auto job = jobs_.find(number);
-  return job != jobs_.end() ? !job->second.has_ended() : being_recorded_.contains(number);
+  if (const auto job = jobs_.find(number); job != jobs_.end()) return !job->second.has_ended();
+  const auto later = for_later_.lower_bound({number, 0});
+  return being_recorded_.contains(number) ||
+         (later != for_later_.end() && later->first.first == number);
 }
 
 bool JobBoard::is_in_use(const BlobId& id) const {

@@ -52,6 +52,18 @@ class JobBoard {
                const RecordedShots::Packed& packed = nullptr);
   // Expires a job that has ended.
   void forget(uint32_t number);
+  // Writes the shot to etcd. Throws NoRoom if its artist has had their share of the room there.
+  void record_shot(const pb::JobRecord& record, const RecordedShots::Packed& packed);
+
+  // Keeps the scene, shot and images of frames that are yet to be jobs, as it does those of an
+  // unfinished job. Each record has its sequence's number, and a place of its own among those.
+  void hold_for_later(const pb::JobRecord& needs);
+  void release(const pb::JobRecord& needs);
+  const auto& held_for_later() const { return for_later_; }
+  bool are_disks_crowded() const { return retention_.are_disks_crowded(); }
+
+  // Sequences take their numbers from the same supply as jobs.
+  std::function<bool(uint32_t)> is_a_sequence = [](uint32_t) { return false; };
 
   pb::JobInfo info(const Job& job, bool in_detail) const;
   ShotStore& shots() { return shots_; }
@@ -104,6 +116,7 @@ class JobBoard {
   std::map<std::string, uint32_t> numbers_by_key_;
   std::map<uint32_t, uint32_t> restarted_;  // The latest number for each earlier one.
   std::map<uint32_t, pb::JobRecord> being_recorded_;
+  std::map<std::pair<uint32_t, uint32_t>, std::pair<pb::JobRecord, BlobHold>> for_later_;
   ShotStore shots_;
   Retention retention_{context_, membership_, jobs_, shots_};
   Instant last_expiry_;

@@ -48,6 +48,8 @@ uint64_t room_for_images(const Membership& membership, std::span<const WorkerNum
 
 Duration Retention::kept_for(const Job& job) const {
   const pb::JobRecord& record = job.record();
+  // Its sequence forgets it, once its file is written.
+  if (record.sequence() != 0) return kKeptBriefly;
   if (record.ending_order() <= context_.farm.kept_long_enough()) return {};
   if (record.transient() && job.next_try() != 0) return {};
   Duration promised = context_.options.limits.keep_images;

@@ -10,6 +10,8 @@
 
 namespace ferry {
 
+class Outputs;
+
 // The limit for the name of a scene, an artist or a shot, and for a request key.
 inline constexpr size_t kMaxNameLength = 200;
 
@@ -32,6 +34,9 @@ struct CoordinatorOptions {
   // journal/a-durable-store.md.
   std::string store;
   OpenStore open_store;
+  // Where it writes the frames of sequences. It is null unless an operator has named a place, since
+  // any artist may replace any image there. See journal/sequences.md.
+  std::shared_ptr<Outputs> outputs;
   // The width of a pilot picture. Only the simulator changes it, since its frames are tiny.
   uint32_t pilot_width = 240;
   // Gives a pilot to every frame that is wider than one. It is off because it slows small frames,

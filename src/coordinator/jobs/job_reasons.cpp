@@ -166,6 +166,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_superseded_by(record().superseded_by());
   info.set_previous_try(record().supersedes());
   info.set_next_try(next_try_);
+  info.set_of_sequence(record().sequence());
   info.set_restarted_as(record().restarted_as());
   if (!record().restarts().empty()) info.set_restarts(*record().restarts().rbegin());
   if (!in_detail) return info;

@@ -155,6 +155,8 @@ pb::JobRecord new_restart_record(const Job& unfinished) {
   copy_frame(old, unfinished.shot(), record);
   record.set_place(place_of(old));
   record.set_paused(old.paused());
+  record.set_sequence(old.sequence());
+  record.set_frame(old.frame());
   record.set_version(old.version());
   *record.mutable_restarts() = old.restarts();
   record.add_restarts(old.number());

@@ -88,20 +88,8 @@ std::function<void()> RecordedJob::restart_as(uint32_t successor, Election::Writ
   return add_record_to(writes);
 }
 
-// Even a change that alters nothing raises the version, so that delayed older changes are refused.
 void RecordedJob::change(const pb::JobChange& change) {
-  if (is_ending()) return;
-  const bool paused = change.has_paused() ? change.paused() : intended_.paused();
-  const int32_t priority = change.has_priority() ? change.priority() : intended_.priority();
-  if (change.has_version() && change.version() != intended_.version()) {
-    if (paused == intended_.paused() && priority == intended_.priority()) return;
-    throw Conflict("job {} has been changed meanwhile; look at it, and ask again",
-                   record_.number());
-  }
-  intended_.set_paused(paused);
-  intended_.set_priority(priority);
-  intended_.set_version(intended_.version() + 1);
-  save();
+  if (!is_ending() && apply_change(change, intended_)) save();
 }
 
 void RecordedJob::restate() {

@@ -8,6 +8,21 @@ inline bool has_all_samples(const pb::JobRecord& job) {
   return job.least_samples() == job.samples();
 }
 
+// Changes the record of a job or a sequence, and returns whether it must be saved. Even a change
+// that alters nothing raises the version, so that delayed older changes are refused.
+bool apply_change(const pb::JobChange& change, auto& record) {
+  const bool paused = change.has_paused() ? change.paused() : record.paused();
+  const int32_t priority = change.has_priority() ? change.priority() : record.priority();
+  if (change.has_version() && change.version() != record.version()) {
+    if (paused == record.paused() && priority == record.priority()) return false;
+    throw Conflict("job {} has been changed meanwhile; look at it, and ask again", record.number());
+  }
+  record.set_paused(paused);
+  record.set_priority(priority);
+  record.set_version(record.version() + 1);
+  return true;
+}
+
 // What etcd has of a job: its record, and its tiles' counts. Clients are shown only that, so both
 // change here when their write has committed, and not before. An ending is never changed, no count
 // or version falls, and a job that is done has all its samples.

@@ -3,6 +3,7 @@
 #include "coordinator/jobs/job.h"
 #include "coordinator/scenes/name_table.h"
 #include "coordinator/scenes/scene_changes.h"
+#include "coordinator/sequences/recorded_sequence.h"
 
 namespace ferry {
 namespace {
@@ -48,7 +49,8 @@ bool Stamps::may_have_a_forgotten_copy(const std::string& key) const {
     return !context_.numbers.was_drawn_in_this_term(Job::number_in_key(key));
   return key.starts_with(NameTable::kPrefix) || key.starts_with(HeldScene::kPrefix) ||
          key.starts_with(HeldScene::kStandingPrefix) || key.starts_with(Membership::kPrefix) ||
-         key == SceneChanges::kKey;
+         key.starts_with(RecordedSequence::kPrefix) ||
+         key.starts_with(RecordedSequence::kReelPrefix) || key == SceneChanges::kKey;
 }
 
 void Stamps::stamp(uint64_t serial, Election::Writes& writes) {

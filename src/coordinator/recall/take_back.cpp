@@ -4,6 +4,7 @@
 #include "coordinator/recall/stamps.h"
 #include "coordinator/scenes/name_table.h"
 #include "coordinator/scenes/scene_changes.h"
+#include "coordinator/sequences/recorded_sequence.h"
 #include "coordinator/stored/revocations.h"
 
 namespace ferry {
@@ -42,6 +43,10 @@ class Mender {
     for_each_forgotten(Job::kPrefix, &Mender::mend_job);
     for (const auto& job : parse_records<pb::JobRecord>(entries_, Job::kPrefix))
       needed_scenes_.insert(HeldScene::kPrefix + job.scene());
+    for_each_forgotten(RecordedSequence::kReelPrefix, &Mender::replace);
+    for_each_forgotten(RecordedSequence::kPrefix, &Mender::replace);
+    for (const auto& reel : parse_records<pb::ReelRecord>(entries_, RecordedSequence::kReelPrefix))
+      needed_scenes_.insert(HeldScene::kPrefix + reel.needs().scene());
     const NameTable names(entries_);
     for (const auto& entry : names.all())
       needed_scenes_.insert(HeldScene::kPrefix + entry.second.scene());

@@ -46,6 +46,10 @@ class SceneLibrary {
     return bytes;
   }
 
+  // How many of the artist's scenes, or of all, take none of the farm's places for scenes.
+  uint32_t count_past_scenes(const std::optional<std::string>& artist = {}) const;
+  std::function<bool(uint32_t job)> has_ended = [](uint32_t) { return false; };
+
   // Call it when a scene has been put on the shelf, or taken off it.
   void note_shelving() { catalog_revision_ = context_.plan.stamp_urgent(); }
 

@@ -207,6 +207,15 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
   });
 }
 
+uint32_t SceneLibrary::count_past_scenes(const std::optional<std::string>& artist) const {
+  const auto count = std::ranges::count_if(scenes_, [&](const auto& entry) {
+    const auto& [id, scene] = entry;
+    return scene.is_pinned() && std::ranges::all_of(scene.pins(), has_ended) &&
+           !names_.is_named(id) && (!artist || artist_of(name_of(scene)) == *artist);
+  });
+  return min(static_cast<uint32_t>(count), kMaxPastScenes);
+}
+
 // An artist is charged for the blobs that would go if their scenes did. So sharing a blob with
 // someone else costs nothing, and handing it on from one scene to the next saves nothing.
 void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one_disk,
@@ -228,8 +237,11 @@ void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one
           ? UINT64_MAX / 4
           : (context_.disks.room_for_scenes(membership_.writable()) + on_one_disk) /
                 membership_.wanted_copies();
+  SceneLoad all = load();
+  all.scenes -= count_past_scenes();
+  if (!artist.empty()) own.scenes -= count_past_scenes(artist);
   try {
-    check_room_for_scene(record, load(), own, room, artist, context_.options);
+    check_room_for_scene(record, all, own, room, artist, context_.options);
     check_memory_for_scene(
         record, load(),
         context_.memory.room_for_scenes(context_.options, membership_.known().size()));

@@ -14,6 +14,9 @@
 namespace ferry {
 
 inline constexpr uint32_t kMaxScenes = 1024;
+// Beside those, so many scenes may have no name and only finished jobs, as the delivered frames of
+// an animation have. Their number is shared out already, by the limit on the jobs that are kept.
+inline constexpr uint32_t kMaxPastScenes = 3072;
 inline constexpr size_t kMaxNames = 4 * size_t{kMaxScenes};
 // Every worker's plan lists the images of every scene's shots, and must fit in one message.
 inline constexpr uint64_t kMaxSceneImages = 1 << 16;

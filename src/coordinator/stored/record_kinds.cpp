@@ -13,6 +13,8 @@ constexpr RecordKind kKinds[] = {
     {"jobs/", true, false},
     {"counts/", true, false},
     {"shots/", true, false},
+    {"sequences/", true, false},
+    {"reels/", true, false},
     {"clock", true, false},
     // What is known of the objects in the folder.
     {"condemned", true, false},

@@ -13,6 +13,7 @@ import {lookOf} from './looks.js';
 import {asErrand, keptSettings, wasDropped} from './moving.js';
 import {ObjectNames} from './object_names.js';
 import {fetchPilot} from './pilot.js';
+import {SequenceView} from './sequence.js';
 import {Viewer} from './viewer.js';
 
 const JOB_PERIOD_MS = 1000;
@@ -263,7 +264,7 @@ class JobView {
         h('p', {class: `reason ${job.state.toLowerCase()}`}, sentence(job.reason)),
         meter(job.progress, job.state.toLowerCase()),
         h('p', {class: 'apart'}, percent(job.progress), h('span', {class: 'dim'}, outlookOf(job))),
-        h('div', {}, !hasEnded(job) && controls(job, this.#signal, (news) => this.takeNews(news))),
+        h('div', {}, !hasEnded(job) && job.of_sequence === 0 && controls(job, this.#signal, (news) => this.takeNews(news))),
         h('div', {}, hasImage(job) && job.progress > 0 && h('button',
             {class: 'primary', disabled: isDownloading, onclick: () => this.#download()},
             isDownloading ? `Fetching ${percent(this.#downloaded.share)}` :
@@ -281,6 +282,7 @@ class JobView {
           job.previewed_at > 0 && ['First preview', duration(job.previewed_at - job.submitted_at)],
           rays > 0 && ['Rays', count(rays)],
           rays > 0 && ['Hops for each ray', (job.counters.hops / rays).toFixed(2)],
+          job.of_sequence > 0 && ['Frame of', linkTo(job.of_sequence)],
           job.previous_try > 0 && ['Previous try', linkTo(job.previous_try)],
           job.next_try > 0 && ['Next try', linkTo(job.next_try)],
           job.restarts > 0 && ['Restart of', linkTo(job.restarts)],
@@ -295,21 +297,25 @@ class JobView {
 export function jobView(main, signal, number) {
   let view;
   let follows;
+  let sequence = 0;
   poll(FARM_PERIOD_MS, signal, () => lookAtFarm(signal));
   poll(JOB_PERIOD_MS, signal, async () => {
     let job = await ask(`/v1/jobs/${number}`, signal).catch((error) => {
+      // A frame's job goes once its file is written.
+      if (sequence > 0 && error instanceof Refusal) return location.replace(`#/jobs/${sequence}`);
       if (view || !(error instanceof Refusal)) throw error;
       show(main, h('p', {class: 'card empty'}, sentence(error.message), ' ',
           h('a', {class: 'link', href: '#/queue'}, 'Back to the queue')));
     });
     if (!job) return;
+    sequence = job.of_sequence;
     follows ??= job.next_try === 0 && job.restarted_as === 0;
     // One that has expired has nothing to show but its successor.
     if (job.restarted_as > 0 && (follows || !job.scene)) {
       location.replace(`#/jobs/${job.restarted_as}`);
       return;
     }
-    view ??= new JobView(main, signal, job);
+    view ??= new (job.sequence ? SequenceView : JobView)(main, signal, job);
     view.takeNews(job);
     while (follows && job.next_try > 0) {
       job = await ask(`/v1/jobs/${job.next_try}`, signal);

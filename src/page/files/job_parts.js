@@ -2,13 +2,13 @@
 
 import {ask, complain, dismissComplaint} from './api.js';
 import {h} from './dom.js';
-import {duration} from './format.js';
+import {duration, plural} from './format.js';
 import {asErrand} from './moving.js';
 
 export const hasEnded = (job) => ['DONE', 'CANCELLED', 'FAILED'].includes(job.state);
 
 export const titleOf = (job) =>
-  [job.scene_name || job.scene.slice(0, 8), job.shot_name].filter(Boolean).join(' · ');
+  [job.scene_name || job.scene.slice(0, 8), job.sequence?.write ?? job.shot_name].filter(Boolean).join(' · ');
 
 export function badge(job) {
   const state = job.state.toLowerCase();
@@ -22,6 +22,10 @@ export function copiesOf(job) {
   if (job.counting_copies) return 'being counted';
   return job.stored ? 'in the store' : `${job.copies} of every tile`;
 }
+
+export const framesOf = ({written, total, unchanged, failed}) =>
+  `${written} of ${plural(total, 'frame')} written${unchanged > 0 ? ` (${unchanged} unchanged)` : ''}` +
+  (failed > 0 ? `, ${failed} failed` : '');
 
 // Why the job waits or has ended, or else what its image lacks.
 export const remarkOn = (job) =>
@@ -54,7 +58,8 @@ export function controls(job, signal, onChange) {
     post(kind, '', (newest) => ({...fieldsFor(newest), version: newest.version}));
   const step = (by) => change('priority', ({priority}) => ({priority: priority + by}));
   const cancel = () => {
-    if (confirm(`Cancel job ${job.job}, ${titleOf(job)}? Its samples will be lost.`)) {
+    const cost = job.sequence ? 'The files that it has written will stay.' : 'Its samples will be lost.';
+    if (confirm(`Cancel job ${job.job}, ${titleOf(job)}? ${cost}`)) {
       post('cancel', '/cancel', () => ({}));
     }
   };

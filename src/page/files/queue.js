@@ -48,12 +48,13 @@ export function queueView(main, signal) {
     return h('tr', {key: job.job, id: `job-${job.job}`},
         h('td', {class: 'number'}, h('a', link, job.job)),
         h('td', {class: 'picture'}, h('a', {...link, tabindex: -1, 'aria-hidden': 'true'}, h('canvas',
-            {class: 'thumbnail', ...THUMBNAIL_SIZE, 'data-job': job.state === 'DONE' && thumbnailKey(job)}))),
+            {class: 'thumbnail', ...THUMBNAIL_SIZE, 'data-job': job.state === 'DONE' && !job.sequence && thumbnailKey(job)}))),
         h('td', {class: 'title'}, title(h('a', link, titleOf(job)), h('p', {class: 'dim'}, sentence(remarkOn(job))))),
         h('td', {class: 'state'}, badge(job)),
         h('td', {class: 'progress'}, meter(job.progress, job.state.toLowerCase()),
             percent(job.progress)),
-        h('td', {class: 'samples dim'}, `${job.least_samples} / ${job.samples} spp`),
+        h('td', {class: 'samples dim'}, job.sequence ? `${job.sequence.written} / ${job.sequence.total} frames` :
+            `${job.least_samples} / ${job.samples} spp`),
         h('td', {class: 'outlook dim'}, outlookOf(job)),
         h('td', {class: 'actions dim'},
             hasEnded(job) ? time(job.ended_at) : controls(job, signal, takeNews)));

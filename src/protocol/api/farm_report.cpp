@@ -103,6 +103,8 @@ std::string report_workers(const pb::FarmInfo& farm) {
 }
 
 std::string job_remark(const pb::JobInfo& job) {
+  if (job.has_sequence())
+    return describe_frames(job.sequence()) + (job.reason().empty() ? "" : "; " + job.reason());
   return job.reason().empty() && lacks_copies(job) ? describe_copies(job) : job.reason();
 }
 
@@ -123,6 +125,52 @@ std::string report_jobs(const pb::FarmInfo& farm) {
   return align(table) +
          (unlisted > 0 ? fmt::format("{} older jobs have ended; --json lists them.\n", unlisted)
                        : "");
+}
+
+std::string list_frames(const pb::SequenceInfo& sequence, pb::FrameRun::State state) {
+  std::vector<std::string> runs;
+  for (const pb::FrameRun& run : sequence.strip()) {
+    if (run.state() != state) continue;
+    if (runs.size() == kMaxListedNumbers) {
+      runs.emplace_back("and more");
+      break;
+    }
+    std::string& text = runs.emplace_back(std::to_string(run.first()));
+    if (run.last() != run.first()) text += fmt::format("-{}", run.last());
+    if (run.step() > 1) text += fmt::format("x{}", run.step());
+    if (run.job() != 0) text += fmt::format(" (job {}, {})", run.job(), percent(run.progress()));
+  }
+  return fmt::format("{}", fmt::join(runs, ", "));
+}
+
+std::string report_sequence(const pb::JobInfo& job) {
+  const pb::SequenceInfo& sequence = job.sequence();
+  Table table{
+      {"Sequence", std::to_string(job.job())},
+      {"State", state_name(job.state()) + (job.reason().empty() ? "" : ": " + job.reason())},
+      {"Progress", fmt::format("{}, at {} spp", describe_frames(sequence), job.samples())},
+      {"Files", sequence.write()},
+      {"Scene", job.scene_name()},
+      {"Artist", fmt::format("{}, at priority {}", job.artist(), job.priority())},
+      {"Submitted", local_time(job.submitted_at())}};
+  if (job.ends_in_s() > 0) table.push_back({"Ends in", estimate(job.ends_in_s())});
+  if (job.ended_at() > 0)
+    table.push_back({"Ended", "after " + format_duration(job.ended_at() - job.submitted_at())});
+  using Run = pb::FrameRun;
+  for (const auto& [name, state] : {std::pair("Written", Run::WRITTEN),
+                                    {"Being written", Run::WRITING},
+                                    {"Being traced", Run::TRACING},
+                                    {"Not begun", Run::WAITING},
+                                    {"Failed", Run::FAILED}}) {
+    if (const std::string frames = list_frames(sequence, state); !frames.empty())
+      table.push_back({name, frames});
+  }
+  return align(table);
+}
+
+std::string report_outputs(const pb::FarmInfo& farm) {
+  return farm.outputs().empty() ? ""
+                                : fmt::format("Sequences are written to {}.\n", farm.outputs());
 }
 
 std::string report_room(const pb::FarmInfo& farm) {
@@ -159,6 +207,14 @@ std::string describe_copies(const pb::JobInfo& job) {
   return fmt::format("some tiles have {}", kAmounts[std::min(job.copies(), 2U)]);
 }
 
+std::string describe_frames(const pb::SequenceInfo& sequence) {
+  std::string text = fmt::format("{} of {} frames written", sequence.written(), sequence.total());
+  if (sequence.unchanged() > 0) text += fmt::format(" ({} unchanged)", sequence.unchanged());
+  if (sequence.failed() > 0) text += fmt::format(", {} failed", sequence.failed());
+  if (sequence.sent() < sequence.total()) text += fmt::format(", {} sent", sequence.sent());
+  return text;
+}
+
 std::string report_scenes(const pb::FarmInfo& farm) {
   if (farm.scenes().empty()) return "No scenes.\n";
   Table table{{"SCENE", "ID", "TRIANGLES", "GEOMETRY", "TEXTURES", "STATE", "LAST USED", "JOBS"}};
@@ -179,11 +235,12 @@ std::string report_farm(const pb::FarmInfo& farm) {
   return fmt::format(
       "{} leads (term {}); {} of {} workers are up.\n{}\n{}\n{}\n{}\n{}", farm.leader(),
       farm.term(), std::ranges::count_if(farm.workers(), &pb::WorkerInfo::up), farm.workers_size(),
-      report_etcd(farm) + report_store(farm), report_workers(farm), report_scenes(farm),
-      report_jobs(farm), report_room(farm));
+      report_etcd(farm) + report_store(farm) + report_outputs(farm), report_workers(farm),
+      report_scenes(farm), report_jobs(farm), report_room(farm));
 }
 
 std::string report_job(const pb::JobInfo& job) {
+  if (job.has_sequence()) return report_sequence(job);
   if (job.scene().empty()) return fmt::format("Job {} was {}.\n", job.job(), job.reason());
   Table table{
       {"Job", std::to_string(job.job())},
@@ -197,6 +254,7 @@ std::string report_job(const pb::JobInfo& job) {
   const auto add_time = [&](const char* name, double at) {
     if (at > 0) table.push_back({name, "after " + format_duration(at - job.submitted_at())});
   };
+  if (job.of_sequence() != 0) table.push_back({"Sequence", std::to_string(job.of_sequence())});
   if (job.restarts() != 0) table.push_back({"Restarts", fmt::format("job {}", job.restarts())});
   if (job.has_allowed()) table.push_back({"Allowed", job.allowed()});
   if (job.starts_in_s() > 0) table.push_back({"Starts in", estimate(job.starts_in_s())});

@@ -17,5 +17,7 @@ std::string describe_copies(const pb::JobInfo& job);
 std::string report_farm(const pb::FarmInfo& farm);
 std::string report_scenes(const pb::FarmInfo& farm);
 std::string report_job(const pb::JobInfo& job);
+// "7 of 12 frames written (4 unchanged)".
+std::string describe_frames(const pb::SequenceInfo& sequence);
 
 }  // namespace ferry

@@ -13,7 +13,9 @@ namespace {
 constexpr std::string_view kS3Scheme = "s3://";
 constexpr size_t kLongestS3Location = 512;
 
-std::unique_ptr<BlockingObjects> objects_at(const std::string& location) {
+}  // namespace
+
+std::unique_ptr<BlockingObjects> open_blocking_objects(const std::string& location) {
   if (!location.starts_with(kS3Scheme)) return std::make_unique<FolderObjects>(location);
   const std::string path = location.substr(kS3Scheme.size()) + '/';
   const size_t slash = path.find('/');
@@ -21,27 +23,26 @@ std::unique_ptr<BlockingObjects> objects_at(const std::string& location) {
                                      path.substr(slash + 1));
 }
 
-}  // namespace
-
-std::string normal_store_location(const std::string& location) {
+std::string normal_store_location(const std::string& location, std::string_view what) {
   static const std::regex kS3Location(R"(s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[\w-][\w.-]*)*)");
   const bool is_folder = !location.empty() && location.find(":/") == std::string::npos;
   std::string normal = location;
   if (is_folder) normal = std::filesystem::absolute(location).lexically_normal();
   while (normal.size() > 1 && normal.ends_with('/')) normal.pop_back();
-  if (as_utf8(normal) != normal) throw BadInput("a store's whole path must be in UTF-8");
+  if (as_utf8(normal) != normal) throw BadInput("{}'s whole path must be in UTF-8", what);
   if (is_folder || (normal.size() <= kLongestS3Location && std::regex_match(normal, kS3Location))) {
     return normal;
   }
   // The text is not quoted, since it may have a password in it.
   throw BadInput(
-      "a store is a folder or s3://BUCKET/PREFIX, in at most {} letters, digits and '-_./'. Its "
+      "{} is a folder or s3://BUCKET/PREFIX, in at most {} letters, digits and '-_./'. Its "
       "address and keys come from AWS_ENDPOINT_URL, AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY",
-      kLongestS3Location);
+      what, kLongestS3Location);
 }
 
 std::unique_ptr<ObjectStore> open_object_store(AsioRuntime& runtime, const std::string& location) {
-  return std::make_unique<ThreadedStore>(runtime, objects_at(normal_store_location(location)));
+  return std::make_unique<ThreadedStore>(runtime,
+                                         open_blocking_objects(normal_store_location(location)));
 }
 
 }  // namespace ferry

@@ -148,6 +148,8 @@ void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& por
                  {"--rotate-logs", farm.dir + "/logs"}});
     if (!farm.settings.store.empty())
       add_options(coordinator.command, {{"--store", farm.settings.store}});
+    if (!farm.settings.outputs.empty())
+      add_options(coordinator.command, {{"--outputs", farm.settings.outputs}});
     if (farm.settings.copies != FarmSettings().copies)
       add_options(coordinator.command, {{"--copies", std::to_string(farm.settings.copies)}});
   }

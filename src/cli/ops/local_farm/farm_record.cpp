@@ -32,7 +32,8 @@ std::optional<FarmRecord> FarmRecord::read(const std::filesystem::path& dir) {
     FarmRecord farm{json.at("dir"),
                     {json.at("workers"), json.at("worker_memory"), json.at("worker_threads"),
                      json.at("replicas"), json.at("cgroups"), json.contains("token"),
-                     json.value("copies", FarmSettings().copies), json.value("store", "")},
+                     json.value("copies", FarmSettings().copies), json.value("store", ""),
+                     json.value("outputs", "")},
                     json.at("port_blocks"),
                     json.at("etcd_peers"),
                     {json.at("coordinators"), json.value("ca", ""), json.value("token", "")}};
@@ -63,6 +64,7 @@ void FarmRecord::write() const {
                    {"port_blocks", port_blocks},
                    {"etcd_peers", etcd_peers}});
   if (!settings.store.empty()) json["store"] = settings.store;
+  if (!settings.outputs.empty()) json["outputs"] = settings.outputs;
   for (const FarmProcess& process : processes) json["processes"].push_back(json_of(process));
   const std::string text = json.dump(2) + "\n";
   if (settings.secure) {

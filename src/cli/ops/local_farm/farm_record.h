@@ -28,7 +28,8 @@ struct FarmSettings {
   // try a studio's setup. See journal/security.md.
   bool secure = false;
   uint32_t copies = 2;
-  std::string store;  // As in CoordinatorOptions.
+  std::string store;  // This and the next are as in CoordinatorOptions.
+  std::string outputs;
 };
 
 struct FarmProcess {

@@ -57,7 +57,8 @@ FarmSettings changed(const FarmSettings& before, const FarmChanges& changes) {
                            changes.cgroups.value_or(before.cgroups),
                            changes.secure || before.secure,
                            changes.copies.value_or(before.copies),
-                           changes.store.value_or(before.store)};
+                           changes.store.value_or(before.store),
+                           changes.outputs.value_or(before.outputs)};
   if (after.secure != before.secure && before.workers > 0) {
     throw BadInput("--secure: this farm's etcd was founded without TLS; use another folder");
   }
@@ -264,6 +265,8 @@ FarmRecord start_local_farm(const fs::path& folder, const FarmChanges& changes) 
   }
   const FarmSettings before = farm.settings;
   farm.settings = changed(before, changes);
+  if (changes.outputs && changes.outputs->starts_with('/'))
+    fs::create_directories(*changes.outputs);
   if (farm.settings.secure) make_only_private_files();
   if (farm.processes.empty())
     write_file_atomically(dir / kIdentityFile, bytes_of(to_hex(draw_secret())));

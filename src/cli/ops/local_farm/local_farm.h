@@ -14,6 +14,7 @@ struct FarmChanges {
   std::optional<bool> cgroups;
   std::optional<uint32_t> copies;
   std::optional<std::string> store;
+  std::optional<std::string> outputs;
   bool secure = false;  // Only for a new farm.
 };
 

@@ -1,0 +1,60 @@
+#pragma once
+
+#include "cli/commands/order_options.h"
+#include "cli/options/shot_options.h"
+
+namespace ferry {
+
+// The options --write and --keep-scenes.
+struct SequenceOptions {
+  // This object must outlive the parsing of the command line.
+  void add_to(CLI::App& command);
+
+  std::optional<std::string> write;
+  // With this, the sequence of an animated source can be refined. It is off because each frame's
+  // scene then takes room for an hour. Turn it on for a draft that is likely to be approved. See
+  // journal/sequences.md.
+  bool keeps_scenes = false;
+};
+
+// Sends a sequence's frames to the farm, which traces the first while the later ones are read.
+class SequenceSender {
+ public:
+  // One frame's scene and shot, as a job would be submitted.
+  struct Frame {
+    pb::SubmitRequest request;
+    ShotFileCache::Blobs images;
+  };
+  struct Source {
+    // It pushes the frame's scene if that is not the last one.
+    std::function<Frame(int frame)> read;
+    // Whether the later frame has the scene of the one that was read last.
+    std::function<bool(int frame)> has_the_same_scene;
+    // Has the next reading push its scene again. Returns false if it is not this client's to push.
+    std::function<bool()> forget;
+    FileVersions& versions;
+  };
+
+  // Throws BadInput if the frames, the path or the other options do not make a sequence.
+  SequenceSender(const SequenceOptions& options, const FramesOption& frames,
+                 const OrderOptions& order);
+
+  // Returns the sequence once it is acknowledged. Meanwhile it waits for the room that its own
+  // frames will free.
+  pb::JobInfo send(FarmClient& farm, const Source& source);
+
+ private:
+  uint32_t sent() const { return sequence_.sequence().sent(); }
+  void send_some(FarmClient& farm, const Source& source);
+  void send_all(FarmClient& farm, const Source& source);
+  bool await_room(FarmClient& farm, const std::string& refusal);
+
+  const OrderOptions& order_;
+  pb::SequenceOrder terms_;
+  std::vector<int> frames_;
+  pb::JobInfo sequence_;
+  bool has_waited_ = false;
+  bool has_nothing_to_wait_for_ = false;
+};
+
+}  // namespace ferry

@@ -1,0 +1,126 @@
+#include "client/outputs/frame_writer.h"
+
+#include <future>
+#include <thread>
+
+#include "client/finishing/denoiser.h"
+#include "client/finishing/farm_denoiser.h"
+#include "client/jobs.h"
+#include "client/outputs/hallmark.h"
+#include "render/image/exr.h"
+#include "render/image/image_output.h"
+#include "render/image/png.h"
+#include "shading/shot/shot_json.h"
+
+namespace ferry {
+namespace {
+
+constexpr size_t kMostWriterThreads = 128;
+constexpr Duration kWriterPatience = 10s;
+constexpr const char* kTooManyCalls = "they have yet to answer for many other frames";
+constexpr int kFetchTries = 3;
+
+void fetch_all_tiles(FarmClient& farm, pb::JobInfo job, ImageAssembler& assembler) {
+  for (int tries = 1;; ++tries, job = look_up_job(farm, job.job())) {
+    const std::optional<std::string> trouble = assembler.fetch(job, job.samples());
+    if (assembler.least_samples() == job.samples()) return;
+    if (tries == kFetchTries)
+      throw Failure("its image cannot be fetched: {}", trouble.value_or("it lacks samples"));
+  }
+}
+
+// The workers denoise the image if they can. `one_whole_image` bounds the process's memory.
+void make_image_file(FarmClient& farm, const pb::JobInfo& job, const Outputs::Target& target,
+                     const std::filesystem::path& draft, std::mutex& one_whole_image) {
+  const bool is_exr = is_exr_name(target.path);
+  std::optional<FarmDenoiser> workers;
+  if (target.denoises) workers.emplace(farm);
+  const bool denoises_here = workers && !workers->has_workers();
+  if (denoises_here &&
+      bytes_to_finish(parse_recorded_shot(job.bare_shot(), "its shot"), true) > kMostBytesToFinish)
+    throw Failure("no worker that is up can denoise it, and it is too large for the leader");
+  const bool streams = is_exr && !denoises_here;
+  std::unique_lock lock(one_whole_image, std::defer_lock);
+  if (!streams) lock.lock();
+
+  ImageAssembler::Outputs outputs{.final_exr = streams ? draft.string() : "",
+                                  .keeps_image = !streams,
+                                  .is_denoised = workers && !denoises_here};
+  outputs.attributes[kHallmarkAttribute] = blank_hallmark(target.recipe);
+  ImageAssembler assembler(farm, job, outputs);
+  if (!outputs.is_denoised) {
+    fetch_all_tiles(farm, job, assembler);
+  } else if (const std::optional<std::string> trouble = workers->fetch(job, assembler)) {
+    throw Failure("the workers could not denoise it: {}", *trouble);
+  }
+  if (streams) return assembler.commit_exr();
+  Image& image = assembler.image();
+  if (denoises_here) Denoiser::installed().denoise(image, kMostBytesToFinish);
+  if (is_exr) return write_exr(image, draft);
+  write_file_atomically(draft, encode_png(image, tone_mapped(image)));
+}
+
+}  // namespace
+
+FrameWriter::FrameWriter(AsioRuntime& runtime, std::string location)
+    : runtime_(runtime),
+      location_(std::move(location)),
+      can_denoise_(Denoiser::is_installed()),
+      place_(location_.starts_with('/') ? open_output_folder(location_)
+                                        : open_output_bucket(location_)) {}
+
+pb::ApiResponse FrameWriter::ask(const pb::ApiRequest& request) const {
+  const auto answer = std::make_shared<std::promise<pb::ApiResponse>>();
+  std::future<pb::ApiResponse> coming = answer->get_future();
+  handler_(request, [answer](pb::ApiResponse response) { answer->set_value(std::move(response)); });
+  return coming.get();
+}
+
+void FrameWriter::start(std::function<Answer()> work, Done done, Answer if_busy) {
+  if (calls_.size() >= kMostWriterThreads)
+    return runtime_.after({}, std::bind_front(std::move(done), std::move(if_busy)));
+  calls_[++last_call_] = std::move(done);
+  std::thread([this, call = last_call_, work = std::move(work)] {
+    Answer answer;
+    try {
+      answer = work();
+    } catch (const std::exception& caught) {
+      answer.trouble = explain_caught(caught);
+    }
+    runtime_.post([this, call, answer] { calls_.extract(call).mapped()(answer); });
+  }).detach();
+}
+
+void FrameWriter::inspect(pb::SequenceOrder order, Done done) {
+  const auto work = [this, order = std::move(order)]() -> Answer {
+    try {
+      for (const int frame : check_sequence_order(order))
+        place_->inspect(output_path(order, frame));
+    } catch (const Failure&) {
+      return {};
+    }
+    return {};
+  };
+  start(work, std::move(done), {});
+}
+
+void FrameWriter::look_for(Target target, Done done) {
+  start([this, target = std::move(target)] { return Answer{place_->has(target)}; }, std::move(done),
+        {.trouble = kTooManyCalls});
+}
+
+void FrameWriter::write(uint32_t job, Target target, Done done) {
+  const auto work = [this, job, target = std::move(target)] {
+    FarmClient farm(
+        {.patience = kWriterPatience, .in_process = std::bind_front(&FrameWriter::ask, this)});
+    const pb::JobInfo info = look_up_job(farm, job);
+    place_->put(
+        target,
+        [&](const auto& draft) { make_image_file(farm, info, target, draft, one_whole_image_); },
+        [&] { look_up_job(farm, job); });
+    return Answer{true};
+  };
+  start(work, std::move(done), {.trouble = kTooManyCalls});
+}
+
+}  // namespace ferry

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <mutex>
+
+#include "client/outputs/output_place.h"
+#include "protocol/api.pb.h"
+#include "runtime/asio_runtime.h"
+
+namespace ferry {
+
+// The outputs of a real coordinator. It is a client that lives in the coordinator's process, so it
+// makes each file with the very code of `ferry wait`. Every call has a thread of its own, and so
+// outputs that hang hold up nothing else. Nothing can stop such a thread, so once the loop has run,
+// this must last as long as the process.
+class FrameWriter final : public Outputs {
+ public:
+  // Gives a request to this coordinator or its gateway. Any thread may call it.
+  using Handler = std::function<void(pb::ApiRequest, std::function<void(pb::ApiResponse)>)>;
+
+  // `location` is as `normal_store_location` gives it.
+  FrameWriter(AsioRuntime& runtime, std::string location);
+
+  // Call it before the loop runs.
+  void connect(Handler handler) { handler_ = std::move(handler); }
+
+  const std::string& location() const override { return location_; }
+  bool can_denoise() const override { return can_denoise_; }
+  void inspect(pb::SequenceOrder order, Done done) override;
+  void look_for(Target target, Done done) override;
+  void write(uint32_t job, Target target, Done done) override;
+
+ private:
+  pb::ApiResponse ask(const pb::ApiRequest& request) const;
+  void start(std::function<Answer()> work, Done done, Answer if_busy);
+
+  AsioRuntime& runtime_;
+  const std::string location_;
+  const bool can_denoise_;
+  const std::unique_ptr<OutputPlace> place_;
+  Handler handler_;
+  std::mutex one_whole_image_;
+  std::map<uint64_t, Done> calls_;  // Those under way.
+  uint64_t last_call_ = 0;
+};
+
+}  // namespace ferry

@@ -1,0 +1,100 @@
+#pragma once
+
+#include "coordinator/sequences/recorded_sequence.h"
+#include "protocol/outputs.h"
+
+namespace ferry {
+
+// One sequence, at the leader. It has a few frames in hand at a time. Each is looked for in the
+// outputs, traced as an ordinary job if it is not there, and written. Its job is forgotten as soon
+// as etcd knows of the file. A step that fails is tried again for ever, and the status says why.
+//
+// Only the end of a frame is recorded. A new leader finds the frames' jobs on the board, and takes
+// every frame that was in hand through all the steps again.
+class Sequence : public RecordedSequence {
+ public:
+  // What all the sequences of one artist may still take in this review.
+  struct Allowance {
+    // Enough for each frame to fill the last one's tail, and few enough to leave room for a draft.
+    uint32_t jobs = 3;
+    uint32_t writes = 2;
+  };
+
+  // Throws BadInput if the record is malformed.
+  Sequence(SequenceContext& context, const pb::SequenceRecord& record, bool is_recorded);
+
+  uint32_t total() const { return total_; }
+  bool is_acknowledged() const { return intended_.sent() == total_; }
+  // Whether a review would do nothing, ever again.
+  bool is_at_rest() const { return has_ended() && in_hand_.empty() && reels().empty(); }
+  // Whether it has yet to finish the frame of that number, and would write that path.
+  bool will_write(int frame, const std::string& path) const;
+  // Whether any frame of this sequence has the same file as in the other, which is unfinished.
+  bool shares_a_file_with(const Sequence& other) const;
+
+  // Takes over a job that an earlier leader made. Returns false if it has no use for the job.
+  bool adopt(const pb::JobRecord& job);
+  bool has_job(uint32_t job) const;
+  void hear_its_client() { last_heard_ = context_.leader.runtime.now(); }
+  // Takes the writes that are under way out of the allowance. Call it before any review.
+  void count_writes(Allowance& allowance) const;
+  // `earlier` are the unfinished sequences that were submitted before this one.
+  void review(Allowance& allowance, std::span<const Sequence* const> earlier);
+
+  // These are in sequence_info.cpp.
+  pb::JobInfo info(bool in_detail) const;
+  // It changes with each frame that is finished, and with the state.
+  uint32_t etag() const;
+
+ private:
+  enum class Step { kRead, kLookFor, kEnter, kAwait, kWrite, kRecord };
+  struct Frame {
+    Step step = Step::kRead;
+    JobWithShot order;  // From the step kLookFor until its job is on the board.
+    uint32_t job = 0;
+    bool has_failed_once = false;
+    std::optional<Instant> busy_since;  // While a step's callback is awaited.
+    std::string trouble;                // Of the last step, if that failed.
+    uint32_t failures = 0;
+    Instant next_try;
+  };
+
+  bool has_finished(uint32_t place) const;
+  std::string path_of(uint32_t place) const;
+  const Job* job_of(const Frame& frame) const;
+  bool is_traced(const Frame& frame) const;
+  void take_frames(uint32_t wanted, std::span<const Sequence* const> earlier);
+  void follow_job(Frame& frame);
+  void take_step(uint32_t place, Frame& frame, Allowance& allowance);
+  // Marks the frame as busy, and returns a callback that runs `then` if it is still in hand.
+  template <typename Then>
+  auto resuming(uint32_t place, Then then);
+  void go_on(Frame& frame, Step step);
+  void try_later(Frame& frame, const std::string& trouble);
+  void start_again(Frame& frame);
+  Outputs::Target target_of(uint32_t place, const pb::JobRecord& job, uint64_t kernel) const;
+  void read(uint32_t place);
+  void look_for(uint32_t place, const Frame& frame);
+  void enter(uint32_t place, const Frame& frame);
+  void await(uint32_t place, Frame& frame);
+  void write(uint32_t place, const Frame& frame);
+  void fail(uint32_t place, const std::string& why, bool is_bad_input);
+  void finish(uint32_t place);
+
+  uint32_t count_finished() const;
+  void describe_state(pb::JobInfo& info) const;
+  void draw_strip(pb::SequenceInfo& info) const;
+
+  std::vector<int> frames_;  // Their numbers, by place. It is emptied once the sequence has ended.
+  uint32_t total_;
+  uint32_t begun_;  // The frames before this one are finished, or in hand.
+  std::map<uint32_t, Frame> in_hand_;
+  std::string holdup_;  // Why it takes no further frame, if it has the room for one.
+  Instant last_heard_;
+  // For the estimate: since when it has been running under this leader, and what it has traced.
+  std::optional<Instant> paced_since_;
+  Instant last_traced_;
+  uint32_t traced_ = 0;
+};
+
+}  // namespace ferry

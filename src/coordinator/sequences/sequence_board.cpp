@@ -1,0 +1,336 @@
+#include "coordinator/sequences/sequence_board.h"
+
+#include "base/sampling/sampler.h"
+
+namespace ferry {
+namespace {
+
+// For all reels. A new leader reads them before it answers.
+constexpr uint64_t kRoomForReels = 64 * kMegabyte;
+// A sequence may have so many scenes waiting even on a crowded farm, or it would leave the workers
+// idle.
+constexpr size_t kLeastScenesAhead = 8;
+
+uint32_t place_of_sequence(const Sequence* sequence) { return sequence->intended().place(); }
+
+uint64_t opening_of(const pb::SubmitRequest& request) {
+  const pb::SequenceOrder& order = request.sequence();
+  return hash_of(hash_text(request.scene()),
+                 hash_text(order.shots().empty() ? request.shot() : order.shots(0)));
+}
+
+pb::SequenceOrder terms_of(const pb::SequenceOrder& order) {
+  pb::SequenceOrder terms;
+  terms.set_frames(order.frames());
+  terms.set_write(order.write());
+  terms.set_denoise(order.denoise());
+  terms.set_keep_scenes(order.keep_scenes());
+  return terms;
+}
+
+pb::SequenceRecord new_sequence_record(const pb::SubmitRequest& request) {
+  pb::SequenceRecord record;
+  record.set_request_key(request.request_key());
+  record.set_artist(request.artist());
+  record.set_priority(request.priority());
+  return record;
+}
+
+}  // namespace
+
+SequenceBoard::SequenceBoard(LeaderContext& context, BlobDirectory& directory,
+                             SceneLibrary& library, JobBoard& board,
+                             const Election::Entries& entries, Runtime::Task on_news)
+    : context_{context, directory, library, board, std::move(on_news)} {
+  board.is_a_sequence = [this](uint32_t number) { return sequences_.contains(number); };
+  load(entries);
+  for (auto& [number, sequence] : sequences_) {
+    numbers_by_key_[sequence.record().request_key()] = number;
+    context.numbers.note(number);
+    context.farm.raise_next_job(sequence.record().place() + 1);
+    if (!sequence.is_at_rest()) restless_.push_back(&sequence);
+  }
+  std::ranges::sort(restless_, {}, place_of_sequence);
+}
+
+// A leader may have died between the records of a reel and of its sequence.
+void SequenceBoard::load(const Election::Entries& entries) {
+  LeaderContext& leader = context_.leader;
+  for (const auto& record : parse_records<pb::SequenceRecord>(entries, Sequence::kPrefix)) try {
+      if (record.number() == 0) throw BadInput("it has no number");
+      sequences_.try_emplace(record.number(), context_, record, true);
+    } catch (const BadInput& error) {
+      leader.runtime.warn("sequence {} is set aside: {}", LogField("job", record.number()),
+                          error.what());
+    }
+  for (auto entry = entries.lower_bound(Sequence::kReelPrefix);
+       entry != entries.end() && entry->first.starts_with(Sequence::kReelPrefix); ++entry)
+    try {
+      pb::ReelRecord reel;
+      Sequence* sequence =
+          reel.ParseFromString(entry->second) ? find(reel.needs().number()) : nullptr;
+      if (sequence == nullptr) throw BadInput("it is of no sequence");
+      sequence->load(std::move(reel));
+    } catch (const BadInput& error) {
+      leader.runtime.warn("the record {} is dropped: {}", entry->first, error.what());
+      leader.election.write({{entry->first, std::nullopt}}, [] {});
+    }
+}
+
+void SequenceBoard::adopt_jobs() {
+  for (const auto& [number, job] : context_.board.jobs()) {
+    const pb::JobRecord& record = job.record();
+    if (record.sequence() == 0) continue;
+    Sequence* sequence = find(record.sequence());
+    const bool is_of_use = !job.has_ended() || job.is_done();
+    if (sequence == nullptr || !is_of_use || !sequence->adopt(record))
+      context_.discarded.insert(number);
+  }
+}
+
+// Among an artist's sequences, the highest priority has the places, and then the oldest.
+void SequenceBoard::review() {
+  forget_discarded_jobs();
+  expire();
+  std::erase_if(restless_, [](const Sequence* sequence) { return sequence->is_at_rest(); });
+  std::map<std::string_view, Sequence::Allowance> allowances;
+  std::vector<const Sequence*> unfinished;
+  for (const Sequence* sequence : restless_) {
+    sequence->count_writes(allowances[sequence->intended().artist()]);
+    if (!sequence->has_ended()) unfinished.push_back(sequence);
+  }
+  std::vector<Sequence*> line = restless_;
+  std::ranges::stable_sort(line, std::greater(),
+                           [](const Sequence* one) { return one->intended().priority(); });
+  for (Sequence* sequence : line) {
+    const auto later =
+        std::ranges::lower_bound(unfinished, place_of_sequence(sequence), {}, place_of_sequence);
+    sequence->review(allowances.at(sequence->intended().artist()), {unfinished.begin(), later});
+  }
+}
+
+// A job that an upgrade is starting again is followed to its successor.
+void SequenceBoard::forget_discarded_jobs() {
+  JobBoard& board = context_.board;
+  for (const uint32_t number : std::set(context_.discarded)) {
+    const auto job = board.jobs().find(number);
+    if (job != board.jobs().end() && !job->second.has_ended()) {
+      job->second.end(pb::JobRecord::CANCELLED, "");
+    } else if (job != board.jobs().end() || board.record_of(number) == nullptr) {
+      context_.discarded.erase(number);
+      if (job == board.jobs().end()) continue;
+      const Sequence* sequence = find(job->second.record().sequence());
+      const uint32_t successor = job->second.record().restarted_as();
+      if (successor != 0 && (sequence == nullptr || !sequence->has_job(successor)))
+        context_.discarded.insert(successor);
+      board.forget(number);
+    }
+  }
+}
+
+void SequenceBoard::expire() {
+  LeaderContext& leader = context_.leader;
+  if (leader.runtime.now() < next_expiry_ || sequences_.size() <= leader.options.limits.jobs / 2)
+    return;
+  next_expiry_ = leader.runtime.now() + kUpkeepPeriod;
+  const Sequence* oldest = nullptr;
+  for (const auto& [number, sequence] : sequences_) {
+    if (sequence.is_at_rest() && sequence.kept_for() == Duration{} &&
+        (oldest == nullptr || place_of_sequence(&sequence) < place_of_sequence(oldest)))
+      oldest = &sequence;
+  }
+  if (oldest == nullptr) return;
+  const uint32_t number = oldest->number();
+  std::erase(restless_, oldest);
+  numbers_by_key_.erase(oldest->record().request_key());
+  sequences_.erase(number);
+  leader.history.write({{Sequence::record_key(number), std::nullopt}});
+}
+
+Sequence* SequenceBoard::find(uint32_t number) {
+  const auto found = sequences_.find(number);
+  return found == sequences_.end() ? nullptr : &found->second;
+}
+
+Sequence* SequenceBoard::twin_of(const pb::SubmitRequest& request) {
+  if (const pb::JobRecord* job = context_.board.record_with_key(request.request_key())) {
+    throw BadInput("the request key belongs to job {}, which is no sequence; use a new key",
+                   job->number());
+  }
+  const auto found = numbers_by_key_.find(request.request_key());
+  if (found == numbers_by_key_.end()) return nullptr;
+  Sequence& twin = sequences_.at(found->second);
+  const pb::SequenceRecord& record = twin.intended();
+  const bool is_the_same =
+      request.refines() != 0
+          ? record.refines() == request.refines() && record.samples() == request.samples()
+          : record.refines() == 0 &&
+                terms_of(request.sequence()).SerializeAsString() ==
+                    record.order().SerializeAsString() &&
+                (request.sequence().first() != 0 || record.opening() == opening_of(request));
+  if (!is_the_same || record.artist() != request.artist()) {
+    throw BadInput("the request key belongs to sequence {}, which is another order; use a new key",
+                   twin.number());
+  }
+  return &twin;
+}
+
+void SequenceBoard::check_room_for_a_sequence(const std::string& artist) const {
+  const JobLimits& limits = context_.leader.options.limits;
+  const auto check = [&](uint32_t limit, const char* what, const auto& counts) {
+    uint64_t all = 0;
+    uint64_t own = 0;
+    for (const auto& [number, sequence] : sequences_) {
+      if (!counts(sequence)) continue;
+      ++all;
+      own += sequence.intended().artist() == artist ? 1 : 0;
+    }
+    if (may_take(1, own, all, limit)) return;
+    throw NoRoom(fmt::format("the farm has {} {} of {}, and {} has {} of those", all, what, limit,
+                             artist, own));
+  };
+  check(limits.unfinished_jobs, "unfinished sequences",
+        [](const Sequence& one) { return !one.is_ending(); });
+  check(limits.jobs, "sequences that must be kept",
+        [](const Sequence& one) { return !one.has_ended() || one.kept_for() > Duration{}; });
+}
+
+// Scenes that only wait must leave room for other artists' pushes, whether or not the farm has
+// tokens. So an artist's sequences keep half of the places for scenes at most, and stop growing
+// once the disks or the leader's memory for scenes are half full.
+void SequenceBoard::check_room_for(const pb::ReelRecord& reel, const Sequence* sequence) const {
+  const std::string& artist = reel.needs().artist();
+  std::set<std::string_view> scenes;
+  std::set<std::string_view> own_scenes;
+  std::set<std::string_view> its_scenes;
+  uint64_t bytes = 0;
+  uint64_t own_bytes = 0;
+  for (const Sequence* other : restless_) {
+    const bool is_own = other->intended().artist() == artist;
+    for (const auto& [first, kept] : other->reels()) {
+      scenes.insert(kept.needs().scene());
+      bytes += kept.packed_edits().size();
+      if (is_own) own_scenes.insert(kept.needs().scene());
+      if (is_own) own_bytes += kept.packed_edits().size();
+      if (other == sequence) its_scenes.insert(kept.needs().scene());
+    }
+  }
+  const auto refuse = [&](const std::string& held) {
+    throw NoRoom(
+        fmt::format("{}'s sequences keep {}, and the rest is kept for other artists", artist, held),
+        1s);
+  };
+  if (!may_take(reel.packed_edits().size(), own_bytes, bytes, kRoomForReels))
+    refuse(format_size(own_bytes) + " of shots");
+  if (scenes.contains(reel.needs().scene())) return;
+  const LeaderContext& leader = context_.leader;
+  const bool is_crowded = context_.board.are_disks_crowded() ||
+                          leader.memory.scenes > leader.options.library_memory / 2;
+  if (its_scenes.size() >= kLeastScenesAhead &&
+      (is_crowded || !may_take(1, own_scenes.size(), scenes.size(), kMaxScenes)))
+    refuse(fmt::format("{} scenes", own_scenes.size()));
+}
+
+Sequence& SequenceBoard::make(pb::SequenceRecord record, Election::Writes& writes) {
+  LeaderContext& leader = context_.leader;
+  const uint32_t number = leader.numbers.take(writes);
+  record.set_number(number);
+  record.set_place(leader.farm.next_job());
+  record.set_submitted_at(leader.runtime.unix_seconds());
+  leader.farm.raise_next_job(record.place() + 1);
+  writes[FarmState::kKey] = leader.farm.serialized();
+  Sequence& sequence = sequences_.try_emplace(number, context_, record, false).first->second;
+  numbers_by_key_[record.request_key()] = number;
+  restless_.push_back(&sequence);
+  return sequence;
+}
+
+// An artist who has interrupted a submit, and gives it again, must not wait for the first.
+void SequenceBoard::cancel_what_it_replaces(const Sequence& sequence) {
+  for (Sequence* other : restless_) {
+    if (other != &sequence && !other->is_acknowledged() &&
+        other->intended().artist() == sequence.intended().artist() &&
+        other->shares_a_file_with(sequence)) {
+      other->end(pb::JobRecord::CANCELLED,
+                 fmt::format("sequence {} came for the same files before this one was all sent",
+                             sequence.number()));
+    }
+  }
+}
+
+// What is kept only for the sake of a refinement gives way to its artist's new frames.
+void SequenceBoard::add(const pb::SubmitRequest& request, const NewReel& reel) {
+  Sequence* sequence = twin_of(request);
+  if (sequence == nullptr) check_room_for_a_sequence(request.artist());
+  try {
+    check_room_for(reel.record, sequence);
+    context_.board.record_shot(reel.record.needs(), reel.first.packed);
+  } catch (const NoRoom&) {
+    for (Sequence* other : restless_) {
+      if (other->intended().artist() == request.artist() &&
+          (other == sequence || other->has_ended()))
+        other->spend();
+    }
+    throw;
+  }
+  Election::Writes writes;
+  if (sequence == nullptr) {
+    pb::SequenceRecord record = new_sequence_record(request);
+    *record.mutable_order() = terms_of(request.sequence());
+    record.set_scene(reel.record.needs().scene());
+    record.set_scene_name(request.scene_name().empty()
+                              ? context_.library.find_kept(record.scene()).record().name()
+                              : request.scene_name());
+    record.set_shot_name(request.shot_name());
+    record.set_samples(reel.samples);
+    record.set_pixels(reel.pixels);
+    record.set_opening(opening_of(request));
+    sequence = &make(std::move(record), writes);
+    cancel_what_it_replaces(*sequence);
+  }
+  sequence->add(reel.record);
+  sequence->save(std::move(writes));
+}
+
+uint32_t SequenceBoard::refine(const pb::SubmitRequest& request) {
+  if (const Sequence* twin = twin_of(request)) return twin->number();
+  const Sequence& finished = sequences_.at(request.refines());
+  const pb::SequenceRecord& old = finished.intended();
+  if (finished.record().ending() != pb::JobRecord::DONE) {
+    throw BadInput("sequence {} is not done, and only a finished one can be given more samples",
+                   old.number());
+  }
+  if (request.samples() <= old.samples() || request.samples() > kMaxSamples) {
+    throw BadInput("sequence {} has {} samples a pixel; ask for more, up to {}", old.number(),
+                   old.samples(), kMaxSamples);
+  }
+  uint32_t kept = 0;
+  for (const auto& [first, reel] : finished.reels()) kept += reel.count();
+  if (old.is_spent() || kept != finished.total()) {
+    throw BadInput(
+        "the farm has freed the scenes of sequence {}; submit it again with all the samples{}",
+        old.number(),
+        old.has_many_scenes() && !old.order().keep_scenes()
+            ? ". With --keep-scenes, an animated source can be refined"
+            : "");
+  }
+  check_room_for_a_sequence(request.artist());
+  pb::SequenceRecord record = new_sequence_record(request);
+  *record.mutable_order() = old.order();
+  record.set_scene(old.scene());
+  record.set_scene_name(old.scene_name());
+  record.set_shot_name(old.shot_name());
+  record.set_pixels(old.pixels());
+  record.set_refines(old.number());
+  record.set_samples(request.samples());
+  Election::Writes writes;
+  Sequence& sequence = make(std::move(record), writes);
+  for (auto [first, reel] : finished.reels()) {
+    reel.mutable_needs()->set_artist(request.artist());
+    sequence.add(std::move(reel));
+  }
+  sequence.save(std::move(writes));
+  return sequence.number();
+}
+
+}  // namespace ferry

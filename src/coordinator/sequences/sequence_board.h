@@ -1,0 +1,51 @@
+#pragma once
+
+#include "coordinator/sequences/sequence.h"
+
+namespace ferry {
+
+// Holds every sequence that the farm remembers, admits their frames, and shares each artist's few
+// places among that artist's sequences. The frames are ordinary jobs, so the scheduler and the
+// limits on images treat a sequence as an artist who keeps three jobs in the queue.
+//
+// A sequence that has ended is kept as long as an image is, and then until half of the farm's
+// limit on jobs is taken by sequences.
+class SequenceBoard {
+ public:
+  SequenceBoard(LeaderContext& context, BlobDirectory& directory, SceneLibrary& library,
+                JobBoard& board, const Election::Entries& entries, Runtime::Task on_news);
+
+  // Call it once the job board is loaded.
+  void adopt_jobs();
+  void review();
+
+  // Null unless that is the number of a sequence.
+  Sequence* find(uint32_t number);
+  const std::map<uint32_t, Sequence>& all() const { return sequences_; }
+  // Finds the sequence that has the request's key, or returns null. Throws BadInput if that
+  // sequence is another order.
+  Sequence* twin_of(const pb::SubmitRequest& request);
+
+  // Adds the reel to the request's sequence, which it makes if need be, and starts to write both
+  // to etcd. Throws NoRoom while the artist's frames take their share of the farm.
+  void add(const pb::SubmitRequest& request, const NewReel& reel);
+  // Makes a sequence that writes the files of a finished one again, with more samples.
+  uint32_t refine(const pb::SubmitRequest& request);
+
+ private:
+  void load(const Election::Entries& entries);
+  void check_room_for_a_sequence(const std::string& artist) const;
+  void check_room_for(const pb::ReelRecord& reel, const Sequence* sequence) const;
+  Sequence& make(pb::SequenceRecord record, Election::Writes& writes);
+  void cancel_what_it_replaces(const Sequence& sequence);
+  void forget_discarded_jobs();
+  void expire();
+
+  SequenceContext context_;
+  std::map<uint32_t, Sequence> sequences_;
+  std::map<std::string, uint32_t> numbers_by_key_;
+  std::vector<Sequence*> restless_;  // Those that are reviewed, in the order of their submits.
+  Instant next_expiry_;
+};
+
+}  // namespace ferry
