@@ -65,7 +65,8 @@ uint32_t previous_try(const pb::FarmInfo& farm, const pb::SubmitRequest& request
         by_source ? job.source() == request.source() || (same_name && same_id) : same_name;
     const bool same_shot = job.shot_source() == request.shot_source() &&
                            (job.shot_source() != 0 || job.shot_name() == request.shot_name());
-    if (job.artist() == artist && same_scene && same_shot) latest = job.job();
+    if (job.artist() == artist && same_scene && same_shot && !job.has_sequence())
+      latest = job.job();
   }
   return latest;
 }

@@ -117,7 +117,6 @@ TEST_F(FarmWithOutputs, ALongAnimationEndsOnSmallDisksAndHoldsUpNoDraft) {
   EXPECT_EQ(farm.room().jobs(), orders_.size());
 }
 
-// The rate is that of one frame so long that its start and its end are nothing.
 TEST_F(FarmWithOutputs, RendersForNineTenthsOfTheTimeIfFramesTakeSeconds) {
   for (Machine* worker : workers()) worker->hardware.compute_time = 10ms;
   folder_.write_time = 1s;
@@ -135,7 +134,6 @@ TEST_F(FarmWithOutputs, RendersForNineTenthsOfTheTimeIfFramesTakeSeconds) {
                (busy_seconds() - busy) / (whole * threads));
     return (busy_seconds() - busy) / (whole * threads);
   };
-  share_of_time("ann/one", 1, 256);
   EXPECT_GT(share_of_time("ann/many", 30, 256), 0.9);
 }
 

@@ -17,6 +17,7 @@ class OrderOptions {
   FarmClient connect(const std::vector<OutputFrame>& frames = {std::nullopt}) const;
   const FarmOption& farm() const { return farm_; }
   const FinishingOptions& finishing() const { return delivery_.finishing(); }
+  const Delivery& delivery() const { return delivery_; }
   bool detaches() const { return detach_; }
   bool may_be_a_retry() const { return request_key_ != drawn_key_; }
 

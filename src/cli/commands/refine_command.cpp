@@ -15,6 +15,9 @@ struct RefineOptions {
 void refine(const RefineOptions& options) {
   const auto start = FarmClient::Clock::now();
   FarmClient farm = options.order.connect();
+  pb::ApiRequest about_the_draft;
+  about_the_draft.mutable_job()->set_job(options.job);
+  options.order.delivery().check_suits(farm.ask(about_the_draft).job());
   pb::SubmitRequest request = options.order.request();
   request.set_refines(options.job);
   request.set_samples(options.samples);
@@ -25,7 +28,8 @@ void refine(const RefineOptions& options) {
 
 void add_refine_command(CLI::App& program) {
   const auto options = std::make_shared<RefineOptions>();
-  CLI::App& command = *program.add_subcommand("refine", "Add samples to a finished frame");
+  CLI::App& command =
+      *program.add_subcommand("refine", "Add samples to a finished frame or sequence");
   const auto add_number = [&](const char* name, uint32_t& number, uint32_t most,
                               const char* description) {
     const auto take = [&number, most](const std::string& text) {
@@ -38,7 +42,7 @@ void add_refine_command(CLI::App& program) {
   options->order.add_to(command);
   command.footer(
       "It makes a new job, which traces only the new samples. The image equals that of a frame\n"
-      "rendered with them all at once, bit for bit.");
+      "rendered with them all at once, bit for bit. A sequence is traced and written again.");
   command.callback([options] { refine(*options); });
 }
 

@@ -95,6 +95,12 @@ void Delivery::check_denoiser(FarmClient& farm) const {
     Denoiser::installed();
 }
 
+void Delivery::check_suits(const pb::JobInfo& job) const {
+  if (!output_.empty() || !stats_.empty() || display_.viewer() != nullptr) check_has_an_image(job);
+  if (job.has_sequence() && finishing_.denoises() && !job.sequence().denoise())
+    throw BadInput("--denoise: sequence {} was submitted without it", job.job());
+}
+
 Delivery Delivery::of(OutputFrame frame) const {
   Delivery own = *this;
   own.output_ = numbered(output_, frame);
@@ -178,7 +184,7 @@ bool Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
                                      to_fetch, option.suggest(fmt::format("cancel {}", number))));
   if (!output_.empty()) farm.expect_bulk_data();
   pb::JobInfo job = look_up_job(farm, number);
-  if (!output_.empty() || !stats_.empty() || display_.viewer() != nullptr) check_has_an_image(job);
+  check_suits(job);
   if (job.has_sequence()) return false;
   check_not_abandoned(job);
   const bool was_warned = submitted && job.copies() == 1;  // By the submit.

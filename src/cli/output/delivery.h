@@ -19,6 +19,8 @@ class Delivery {
   void check_outputs(const std::vector<OutputFrame>& frames = {std::nullopt}) const;
   // Throws if the image is to be denoised, and neither this machine nor any worker can do that.
   void check_denoiser(FarmClient& farm) const;
+  // Throws BadInput if the job is a sequence, and something is asked for that only an image has.
+  void check_suits(const pb::JobInfo& job) const;
   const FinishingOptions& finishing() const { return finishing_; }
   // Returns a copy that has that frame's number in the names of its files.
   Delivery of(OutputFrame frame) const;

@@ -207,6 +207,8 @@ void JobBoard::check_room(const pb::JobRecord& record) const {
   const uint32_t superseded = record.supersedes();
   if (superseded != 0 && !context_.numbers.was_given(superseded))
     throw BadInput("the farm has no job {} to supersede", superseded);
+  if (is_a_sequence(superseded))
+    throw BadInput("{} is a sequence, which no job can supersede; cancel it", superseded);
   if (const pb::JobRecord* old = record_of(superseded);
       old != nullptr && old->artist() != record.artist()) {
     throw BadInput("job {} is {}'s, and only its own artist may supersede it", superseded,

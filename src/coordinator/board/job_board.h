@@ -60,7 +60,10 @@ class JobBoard {
   void hold_for_later(const pb::JobRecord& needs);
   void release(const pb::JobRecord& needs);
   const auto& held_for_later() const { return for_later_; }
-  bool are_disks_crowded() const { return retention_.are_disks_crowded(); }
+  // For one copy of new blobs.
+  uint64_t room_for_scenes() const {
+    return context_.disks.room_for_scenes(membership_.writable()) / membership_.wanted_copies();
+  }
 
   // Sequences take their numbers from the same supply as jobs.
   std::function<bool(uint32_t)> is_a_sequence = [](uint32_t) { return false; };

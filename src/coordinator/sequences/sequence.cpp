@@ -100,6 +100,7 @@ void Sequence::review(Allowance& allowance, std::span<const Sequence* const> ear
   drop_reels();
   if (is_ending()) return;
   const LeaderContext& leader = context_.leader;
+  if (count_finished() < intended_.sent()) hear_its_client();  // That may be waiting for room.
   if (!is_acknowledged() && leader.runtime.now() - last_heard_ >= leader.options.keep_unused)
     return end(pb::JobRecord::FAILED, "its client stopped before it had sent every frame");
   if (record().paused()) paced_since_.reset();

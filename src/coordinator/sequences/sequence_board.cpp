@@ -7,9 +7,36 @@ namespace {
 
 // For all reels. A new leader reads them before it answers.
 constexpr uint64_t kRoomForReels = 64 * kMegabyte;
-// A sequence may have so many scenes waiting even on a crowded farm, or it would leave the workers
-// idle.
-constexpr size_t kLeastScenesAhead = 8;
+// A sequence may have so many reels even on a crowded farm, or it would leave the workers idle.
+constexpr size_t kLeastReelsAhead = 8;
+
+// What some reels keep on the farm. Whatever they share counts once.
+struct Holdings {
+  void add(const pb::ReelRecord& reel, SceneLibrary& library) {
+    const pb::JobRecord& needs = reel.needs();
+    edit_bytes += reel.packed_edits().size();
+    for (int i = static_cast<int>(needs.scene_images()); i < needs.images_size(); ++i) {
+      if (ids.insert(needs.images(i).id()).second) disk_bytes += needs.images(i).bytes();
+    }
+    if (!ids.insert(needs.scene()).second) return;
+    const pb::SceneRecord& scene = library.scenes().at(needs.scene()).record();
+    scenes.add(scene);
+    disk_bytes += scene.new_bytes();
+    largest_bytes = max(largest_bytes, scene.new_bytes());
+  }
+  bool has_all_of(const pb::ReelRecord& reel) const {
+    const pb::JobRecord& needs = reel.needs();
+    return ids.contains(needs.scene()) &&
+           std::all_of(needs.images().begin() + needs.scene_images(), needs.images().end(),
+                       [&](const pb::BlobRef& image) { return ids.contains(image.id()); });
+  }
+
+  std::set<std::string_view> ids;  // Of scenes and images.
+  SceneLoad scenes;
+  uint64_t edit_bytes = 0;
+  uint64_t disk_bytes = 0;
+  uint64_t largest_bytes = 0;
+};
 
 uint32_t place_of_sequence(const Sequence* sequence) { return sequence->intended().place(); }
 
@@ -195,24 +222,16 @@ void SequenceBoard::check_room_for_a_sequence(const std::string& artist) const {
         [](const Sequence& one) { return !one.has_ended() || one.kept_for() > Duration{}; });
 }
 
-// Scenes that only wait must leave room for other artists' pushes, whether or not the farm has
-// tokens. So an artist's sequences keep half of the places for scenes at most, and stop growing
-// once the disks or the leader's memory for scenes are half full.
+// Frames that only wait must leave room for other artists' pushes, whether or not the farm has
+// tokens. So an artist's sequences take more of anything only while they hold less than is free.
 void SequenceBoard::check_room_for(const pb::ReelRecord& reel, const Sequence* sequence) const {
   const std::string& artist = reel.needs().artist();
-  std::set<std::string_view> scenes;
-  std::set<std::string_view> own_scenes;
-  std::set<std::string_view> its_scenes;
-  uint64_t bytes = 0;
-  uint64_t own_bytes = 0;
+  Holdings all;
+  Holdings own;
   for (const Sequence* other : restless_) {
-    const bool is_own = other->intended().artist() == artist;
     for (const auto& [first, kept] : other->reels()) {
-      scenes.insert(kept.needs().scene());
-      bytes += kept.packed_edits().size();
-      if (is_own) own_scenes.insert(kept.needs().scene());
-      if (is_own) own_bytes += kept.packed_edits().size();
-      if (other == sequence) its_scenes.insert(kept.needs().scene());
+      all.add(kept, context_.library);
+      if (other->intended().artist() == artist) own.add(kept, context_.library);
     }
   }
   const auto refuse = [&](const std::string& held) {
@@ -220,15 +239,19 @@ void SequenceBoard::check_room_for(const pb::ReelRecord& reel, const Sequence* s
         fmt::format("{}'s sequences keep {}, and the rest is kept for other artists", artist, held),
         1s);
   };
-  if (!may_take(reel.packed_edits().size(), own_bytes, bytes, kRoomForReels))
-    refuse(format_size(own_bytes) + " of shots");
-  if (scenes.contains(reel.needs().scene())) return;
+  if (!may_take(reel.packed_edits().size(), own.edit_bytes, all.edit_bytes, kRoomForReels))
+    refuse(format_size(own.edit_bytes) + " of shots");
+  if (sequence == nullptr || sequence->reels().size() < kLeastReelsAhead || own.has_all_of(reel))
+    return;
   const LeaderContext& leader = context_.leader;
-  const bool is_crowded = context_.board.are_disks_crowded() ||
-                          leader.memory.scenes > leader.options.library_memory / 2;
-  if (its_scenes.size() >= kLeastScenesAhead &&
-      (is_crowded || !may_take(1, own_scenes.size(), scenes.size(), kMaxScenes)))
-    refuse(fmt::format("{} scenes", own_scenes.size()));
+  const uint64_t memory = leader.options.library_memory;
+  if (!may_take(1, own.scenes.scenes, all.scenes.scenes, kMaxScenes) ||
+      own.scenes.memory >= memory - min(memory, leader.memory.scenes))
+    refuse(fmt::format("{} scenes", own.scenes.scenes));
+  // The largest scene is the set, which the frames share. With a store, the disks are only caches.
+  const uint64_t bytes = own.disk_bytes - own.largest_bytes;
+  if (!leader.store.exists() && bytes >= context_.board.room_for_scenes())
+    refuse(format_size(bytes) + " on the workers' disks");
 }
 
 Sequence& SequenceBoard::make(pb::SequenceRecord record, Election::Writes& writes) {

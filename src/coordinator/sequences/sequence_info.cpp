@@ -74,8 +74,9 @@ void Sequence::describe_state(pb::JobInfo& info) const {
   }
   if (is_running) return say(pb::JobInfo::RUNNING, record().failure());
   if (wait.empty()) wait = holdup_;
-  if (wait.empty() && in_hand_.empty()) wait = "its artist's other sequences come first";
-  say(count_finished() > 0 && !in_hand_.empty() ? pb::JobInfo::RUNNING : pb::JobInfo::QUEUED, wait);
+  if (wait.empty() && in_hand_.empty()) wait = "it waits for one of its artist's three places";
+  if (count_finished() > 0 && !in_hand_.empty()) return say(pb::JobInfo::RUNNING, wait);
+  say(pb::JobInfo::QUEUED, wait.empty() ? "its first frames are being made ready" : wait);
 }
 
 void Sequence::draw_strip(pb::SequenceInfo& info) const {

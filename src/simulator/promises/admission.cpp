@@ -46,14 +46,24 @@ class Admission final : public Promise {
     if (std::cmp_greater(farm.jobs_size(), JobLimits().jobs))
       throw Violation("{} jobs are kept, past the limit", farm.jobs_size());
     for (const pb::JobInfo& job : farm.jobs()) seen_.insert(job.job());
-    const auto waiting = std::ranges::count_if(farm.jobs(), [&](const pb::JobInfo& job) {
-      if (has_ended(job)) return false;
-      if (!truth_.scenario.has_store || job.least_samples() < job.samples()) return true;
-      if (job.state() == pb::JobInfo::QUEUED || job.ends_in_s() > 0)
-        return seen_.size() > seen_at_return_.try_emplace(job.job(), seen_.size()).first->second;
-      seen_at_return_.erase(job.job());
-      return false;
-    });
+    // A sequence takes no place itself. Its frames do, and the list leaves them out.
+    const auto is_in_the_queue = [](const pb::JobInfo& job) {
+      return !has_ended(job) && !job.has_sequence();
+    };
+    const int64_t frames =
+        truth_.scenario.has_sequences
+            ? farm.room().unfinished_jobs() - std::ranges::count_if(farm.jobs(), is_in_the_queue)
+            : 0;
+    const auto waiting =
+        frames + std::ranges::count_if(farm.jobs(), [&](const pb::JobInfo& job) {
+          if (!is_in_the_queue(job)) return false;
+          if (!truth_.scenario.has_store || job.least_samples() < job.samples()) return true;
+          if (job.state() == pb::JobInfo::QUEUED || job.ends_in_s() > 0)
+            return seen_.size() >
+                   seen_at_return_.try_emplace(job.job(), seen_.size()).first->second;
+          seen_at_return_.erase(job.job());
+          return false;
+        });
     if (waiting > truth_.scenario.max_waiting_jobs)
       throw Violation("{} jobs are waiting, past the limit", waiting);
   }

@@ -77,7 +77,7 @@ class Page(SequenceTest):
         self.ferry("wait", self.job_numbers()[1])
         self.assert_delivered(*self.pan, "--resolution", "96x64", "--spp", 8, frames="1-5x2", pattern=pattern)
 
-        endless = self.send(*self.pan, "--resolution", "96x64", "--spp", 1000000, frames="1-2000")
+        endless = self.send(*self.pan, "--resolution", "96x64", "--spp", 65536, frames="1-2000")
         browser.open(url, f"jobs/{endless}")
         wait_until(lambda: browser.texts(".strip a") == ["1", "2", "3"], "three frames that are traced")
         self.assertIn("28 to 1976", browser.texts(".strip .queued"))

@@ -10,7 +10,7 @@ from local_farm import wait_until
 from s3_server import S3Server
 from sequences import SMALL, SequenceTest
 
-LONGER = ("--resolution", "160x96", "--spp", 64)
+LONGER = ("--resolution", "160x96", "--spp", 16)
 
 
 class Crashes(SequenceTest):

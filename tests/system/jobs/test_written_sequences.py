@@ -7,7 +7,7 @@ from harness import read_exr
 from local_farm import wait_until
 from sequences import PATTERN, SMALL, SequenceTest, write_walk
 
-ENDLESS = ("--resolution", "96x64", "--spp", 1000000)
+ENDLESS = ("--resolution", "96x64", "--spp", 65536)
 
 
 class Files(SequenceTest):
@@ -186,7 +186,7 @@ class Refusals(SequenceTest):
         for extra in (("-o", "#.exr"), ("--stats", "#.json"), ("--ocio-space", "ACEScg")):
             self.assertIn("--write", self.ferry(*frames, PATTERN, *extra, expect=2).stderr)
         self.assertIn("--frames", self.ferry("submit", self.walk, "--write", PATTERN, expect=2).stderr)
-        self.assert_fails((*frames, "#.png", "--resolution", "8000x8000"), "PNG")
+        self.assert_fails((*frames[:2], "--resolution", "8000x8000", *frames[4:], "#.png"), "PNG")
         self.assertEqual(self.job_numbers(), [])
 
     def test_the_api_checks_the_path_itself_and_takes_a_shots_keys_at_each_frame(self):
