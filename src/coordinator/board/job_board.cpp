@@ -238,8 +238,7 @@ void JobBoard::record_shot(const pb::JobRecord& record, const RecordedShots::Pac
 void JobBoard::hold_for_later(const pb::JobRecord& needs) {
   library_.scenes().at(needs.scene()).pin(needs.number());
   shots_.add(needs);
-  for_later_[{needs.number(), needs.place()}] = {needs,
-                                                 context_.holds.hold_shot(job_blobs(needs), false)};
+  for_later_[{needs.number(), needs.place()}] = {needs, context_.holds.hold_reel(job_blobs(needs))};
 }
 
 void JobBoard::release(const pb::JobRecord& needs) {

@@ -46,6 +46,11 @@ BlobHold BlobHolds::hold_shot(std::vector<BlobId> ids, bool is_transient) {
   return hold(std::move(ids), is_transient ? Kind::kTransientShot : Kind::kShot);
 }
 
+BlobHold BlobHolds::hold_reel(std::vector<BlobId> ids) {
+  return hold(std::make_shared<const SceneBlobs>(SceneBlobs{std::move(ids), {}, true}), Kind::kShot,
+              0);
+}
+
 BlobHold BlobHolds::hold_replaceable(std::vector<BlobId> ids) {
   return hold(std::move(ids), Kind::kReplaceable);
 }
@@ -70,7 +75,10 @@ size_t BlobHolds::Table::apply(Change& change, size_t most) {
     if (change.is_hold) {
       ++entry.holds;
     } else if (--entry.holds == 0) {
-      entry = {.last_kind = change.kind, .garbage_from = ripening};
+      entry = {
+          .is_soon_forgotten = change.kind == Kind::kTransientShot || change.blobs->are_of_a_frame,
+          .last_kind = change.kind,
+          .garbage_from = ripening};
       last_ripening = ripening;
       if (change.kind == Kind::kShot || change.kind == Kind::kTransientShot)
         remember_released_shot(change.blobs->ids[place]);
@@ -213,11 +221,16 @@ void BlobHolds::forget_old_garbage() {
   for (size_t i = 0; i < kEntriesAgedPerTick && next != entries.end(); ++i) {
     aged_to_ = next->first;
     const Entry& entry = next->second;
-    const Duration kept = entry.last_kind == Kind::kTransientShot ? kTransientMemory : memory;
+    const Duration kept = entry.is_soon_forgotten ? kTransientMemory : memory;
     const bool is_old = entry.holds == 0 && now - entry.garbage_from > kept;
     next = is_old ? entries.erase(next) : std::next(next);
   }
   if (next == entries.end()) aged_to_ = {};
+  auto& released = table_->released_shots;
+  for (size_t i = 0; i < kEntriesAgedPerTick && !released.empty(); ++i, released.pop_front()) {
+    const auto entry = entries.find(released.front().first);
+    if (entry != entries.end() && entry->second.garbage_from == released.front().second) break;
+  }
 }
 
 }  // namespace ferry

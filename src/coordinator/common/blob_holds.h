@@ -34,6 +34,9 @@ class BlobHolds {
   struct SceneBlobs {
     std::vector<BlobId> ids;
     std::vector<uint64_t> bytes;  // What each takes of the disks. It may be left empty.
+    // The frames of sequences come by the thousand, so their entries are dropped soon after their
+    // release, as those of transient jobs are. It may be set while they are held.
+    mutable bool are_of_a_frame = false;
   };
 
   BlobHolds(Clock now, Duration keep_strays);
@@ -44,6 +47,8 @@ class BlobHolds {
   // For a job's shot and images. Transient jobs have blobs by the thousand, so their entries are
   // dropped soon after release.
   BlobHold hold_shot(std::vector<BlobId> ids, bool is_transient);
+  // For the shot and images of frames that are yet to be jobs.
+  BlobHold hold_reel(std::vector<BlobId> ids);
   // For the parts of an unfinished bake, of which nothing has been confirmed as saved.
   BlobHold hold_replaceable(std::vector<BlobId> ids);
   // For a scene whose index has not been read. It holds every blob, except those of `hold_shot`.
@@ -93,6 +98,7 @@ class BlobHolds {
     uint32_t replaceable_holds = 0;  // Among `holds`, as are the next.
     uint32_t transient_holds = 0;
     bool is_stray = false;
+    bool is_soon_forgotten = false;
     bool was_offered = false;       // As a new stray.
     Kind last_kind = Kind::kScene;  // Of the hold that was released last.
     Instant garbage_from;

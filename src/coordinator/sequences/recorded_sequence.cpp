@@ -135,8 +135,10 @@ void RecordedSequence::drop(const pb::ReelRecord& reel) {
   };
   if (was_pushed_for_it(reel) && !context_.library.names().is_named(id) &&
       !scene.record().removed() && !scene.expects_a_job() &&
-      std::ranges::all_of(scene.pins(), is_its_own))
+      std::ranges::all_of(scene.pins(), is_its_own)) {
+    if (scene.known_blobs()) scene.known_blobs()->are_of_a_frame = true;
     context_.library.remove(scene, "");
+  }
   context_.leader.history.write({{reel_key(reel), std::nullopt}});
 }
 

@@ -11,8 +11,9 @@ from local_farm import wait_until
 from sequences import PATTERN, SMALL, SequenceTest
 
 sys.path += [str(ROOT / "python"), str(ROOT / "examples/opencue")]
-import ferry
 import launch
+
+import ferry
 
 
 class Scripts(SequenceTest):

@@ -103,7 +103,7 @@ class OutputsInTrouble(SequenceTest):
 
     def test_it_waits_while_they_are_full_and_holds_only_a_few_images(self):
         self.outputs.mkdir()
-        if subprocess.run(["mount", "-t", "tmpfs", "-o", "size=2m", "none", self.outputs]).returncode != 0:
+        if subprocess.call(["mount", "-t", "tmpfs", "-o", "size=2m", "none", self.outputs]) != 0:
             self.skipTest("it may not mount a small disk")
         self.addCleanup(subprocess.run, ["umount", "--lazy", self.outputs])
         ballast = self.outputs / "ballast"
