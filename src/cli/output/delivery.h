@@ -19,6 +19,8 @@ class Delivery {
   void check_outputs(const std::vector<OutputFrame>& frames = {std::nullopt}) const;
   // Throws if the image is to be denoised, and neither this machine nor any worker can do that.
   void check_denoiser(FarmClient& farm) const;
+  // Throws BadInput if the job is a sequence, and something is asked for that only an image has.
+  void check_suits(const pb::JobInfo& job) const;
   const FinishingOptions& finishing() const { return finishing_; }
   // Returns a copy that has that frame's number in the names of its files.
   Delivery of(OutputFrame frame) const;
@@ -40,7 +42,7 @@ class Delivery {
   bool denoises() const { return finishing_.denoises() && !output_.empty(); }
   void follow(FarmClient& farm, const pb::JobInfo& job, bool wants_tiles, Arrival& arrival) const;
   void receive(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const;
-  void deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
+  bool deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
                std::optional<FarmClient::Clock::time_point> submitted) const;
 
   std::string output_;
