@@ -36,3 +36,5 @@ at any keeper for 22 s, because the flood's jobs took each unit's room as it cam
 | None | 1,509 s | |
 | Later jobs leave room for any job that is ahead of them (e2e22508) | Failed, at 98% | The room stood empty while the job ahead could not use it, so its first two frames took a quarter to a third longer |
 | **A job with no unit may open one if a job behind it has one** | 1,498 s | Nothing waits. A keeper's units may pass their share, up to half of the memory for units or 1 MB, and one tile |
+
+An independent tester ran 16 new seeds of `--flood`, from 5550001, against the last fix, each with its own faults. All passed. No real farm was flooded.
