@@ -1,6 +1,7 @@
-// Traces some square patches of a frame, for bench/time_to_clean.py, which writes the job. It trains
-// any light cache once for them all. At each of the job's counts of samples it writes the patches,
-// one under another and denoised too, to PREFIX.COUNT.exr. It prints the CPU times as JSON.
+// Traces some square patches of a frame, for bench/time_to_clean.py, which writes the job. It
+// trains any light cache once for them all. At each of the job's counts of samples it writes the
+// patches, one under another and denoised too, to PREFIX.COUNT.exr. It prints the CPU times as
+// JSON.
 //
 //   trace_patches JOB.json
 

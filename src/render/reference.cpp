@@ -102,8 +102,8 @@ Budgets share_memory(const Frame& frame, const ReferenceOptions& options, uint64
   const SceneIndex& scene = *frame.scene;
   const uint64_t memory = options.memory - spare;
   // The program, the frame and the image are resident by now.
-  const uint64_t fixed =
-      resident_bytes() + working_bytes(frame.shot, options, tbb::this_task_arena::max_concurrency());
+  const uint64_t fixed = resident_bytes() + working_bytes(frame.shot, options,
+                                                          tbb::this_task_arena::max_concurrency());
   // A fifth is slack, for regions that threads still hold and for the allocator.
   const uint64_t caches = max(memory - min(memory, fixed), min(memory / 8, kLeastCaches)) / 5 * 4;
   uint64_t resident = scene.geometry_bytes();

@@ -100,18 +100,17 @@ nlohmann::ordered_json describe_visits(std::vector<uint64_t> visits) {
 
 void write_stats(const ReferenceResult& result, const Training& training, double wall_seconds,
                  const std::string& path) {
-  nlohmann::ordered_json stats = {
-      {"paths", result.counts.paths},
-      {"rays", result.counts.rays},
-      {"merged_rays", result.counts.merged_rays},
-      {"wall_s", wall_seconds},
-      {"cpu_s", cpu_seconds_used()},
-      {"tracing_s", result.tracing_seconds},
-      {"tracing_cpu_s", result.tracing_cpu_seconds},
-      {"loading_cpu_s", result.loading_cpu_seconds},
-      {"texture_bytes", result.counts.texture_bytes},
-      {"peak_bytes", peak_resident_bytes()},
-      {"region_visits", describe_visits(result.counts.region_visits)}};
+  nlohmann::ordered_json stats = {{"paths", result.counts.paths},
+                                  {"rays", result.counts.rays},
+                                  {"merged_rays", result.counts.merged_rays},
+                                  {"wall_s", wall_seconds},
+                                  {"cpu_s", cpu_seconds_used()},
+                                  {"tracing_s", result.tracing_seconds},
+                                  {"tracing_cpu_s", result.tracing_cpu_seconds},
+                                  {"loading_cpu_s", result.loading_cpu_seconds},
+                                  {"texture_bytes", result.counts.texture_bytes},
+                                  {"peak_bytes", peak_resident_bytes()},
+                                  {"region_visits", describe_visits(result.counts.region_visits)}};
   if (const TrainedCache& cache = training.cache; cache.table) {
     stats["light_cache"] = {{"paths", cache.counts.paths},
                             {"rays", cache.counts.rays},

@@ -7,7 +7,7 @@ namespace ferry {
 // The surfaces in view get about as many paths for each cell from any training, through any lens.
 CellGrid::CellGrid(const Shot& training, Vec3d scene_origin)
     : origin_(scene_origin), camera_(training.camera.position - scene_origin) {
-  constexpr double kShareOfOnePath = 45;
+  constexpr double kShareOfOnePath = 24;
   constexpr double kLargestShare = 0.25;
   constexpr double kNarrowestView = 1.0 / 8;
   const CameraSettings& camera = training.camera;

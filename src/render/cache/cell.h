@@ -5,22 +5,25 @@
 
 namespace ferry {
 
-// Names a cell of the light cache: a cube of space, and one kind of thing in it. Cubes of the finest
-// *rank* lie in *blocks* of 8 x 8 x 8, and each higher rank has cubes twice as wide. A key begins
-// with a hash of its block, so a range of keys has whole blocks, and a fair share of all.
+// Names a cell of the light cache: a cube of space, and one kind of thing in it. Cubes of the
+// finest *rank* lie in *blocks* of 8 x 8 x 8, and each higher rank has cubes twice as wide. A key
+// begins with a hash of its block, so a range of keys has whole blocks, and a fair share of all.
 class CacheCell {
  public:
   static constexpr int kRanks = 4;
+  static constexpr int kBitsOfBins = 4;
 
   enum class Kind : uint8_t {
     kMatte,   // A surface that looks alike from all sides. It faces along its normal.
     kGlossy,  // A surface or a fibre that does not. It faces along the ray.
-    kDeep,    // The inside of fur or of a volume. It faces along the ray.
+    kDeep,    // The inside of fur or of a volume. It faces no way.
+    kOdds,    // A surface, for its LightOdds. In the training each bin is a cell of its own.
   };
 
   explicit CacheCell(uint64_t key) : key_(key) {}
   // `cube` counts cubes of the finest rank, whose side is named by `scale`.
-  CacheCell(uint32_t scale, std::array<int64_t, 3> cube, Kind kind, Vec3f facing, uint32_t link_class) {
+  CacheCell(uint32_t scale, std::array<int64_t, 3> cube, Kind kind, Vec3f facing,
+            uint32_t link_class) {
     const auto side = [](float x) -> uint64_t { return x > 0.45f ? 1 : x < -0.45f ? 2 : 0; };
     const auto part = [&](int axis, uint64_t odd) {
       return static_cast<uint64_t>(cube[axis] >> 3) * odd;
@@ -45,10 +48,15 @@ class CacheCell {
   // Where its cube begins within its block.
   int offset(int axis) const { return static_cast<int>(key_ >> (kCube + 3 * axis) & 7); }
 
+  // Of a cell of odds, whose bins take the lowest bits of its class of links.
+  uint32_t bin() const { return key_ % (1 << kBitsOfBins); }
+  CacheCell with_bin(uint32_t bin) const { return CacheCell(key_ - this->bin() + bin); }
+
   // The cell of that rank which contains it.
   CacheCell at_rank(int rank) const {
     const uint64_t finer = ((uint64_t{1} << rank) - 1) * 0b001'001'001 << kCube;
-    return CacheCell((key_ & ~finer & ~(uint64_t{3} << kRank)) | static_cast<uint64_t>(rank) << kRank);
+    return CacheCell((key_ & ~finer & ~(uint64_t{3} << kRank)) | static_cast<uint64_t>(rank)
+                                                                     << kRank);
   }
 
  private:
@@ -69,13 +77,15 @@ class CellGrid {
   CellGrid() = default;
   CellGrid(const Shot& training, Vec3d scene_origin);
 
-  // A power of two. Positions are in scene space.
+  // Positions are in scene space. A cube's side is this, rounded down to a power of two.
+  float reach_at(Vec3d position) const {
+    return max(to_float(length(position - camera_)) * per_distance_, least_side_);
+  }
   float side_at(Vec3d position) const {
-    const float side = max(to_float(length(position - camera_)) * per_distance_, least_side_);
-    return float_of_bits(bits_of(side) >> 23 << 23);
+    return float_of_bits(bits_of(reach_at(position)) >> 23 << 23);
   }
   CacheCell cell_at(Vec3d position, float side, CacheCell::Kind kind, Vec3f facing,
-               uint32_t link_class) const {
+                    uint32_t link_class) const {
     // Floors and walls tend to lie at round coordinates, where no face of a cube should be.
     constexpr double kOffset = 0.37;
     const Vec3d cubes = (position + origin_) * to_double(1 / side);

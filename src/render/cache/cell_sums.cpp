@@ -46,8 +46,9 @@ void CellLayout::for_each_record(const TileSums& tile, const Visit& visit) const
       sums[kLight + channel] = leading_bits(film_.beauty(pixel, channel));
       const Sum glow = slots_ > groups() ? pixel[film_.first_of_paths() + channel] : 0;
       for (uint32_t slot = 0; slot < slots_; ++slot) {
-        const Sum light =
-            slot == groups() ? glow : pixel[film_.first_of(static_cast<LightGroup>(slot)) + channel];
+        const Sum light = slot == groups()
+                              ? glow
+                              : pixel[film_.first_of(static_cast<LightGroup>(slot)) + channel];
         sums[kSlots + 3 * slot + channel] = leading_bits(slot == 0 ? light - glow : light);
       }
     }

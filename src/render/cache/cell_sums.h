@@ -5,9 +5,9 @@
 
 namespace ferry {
 
-// Says what the sums of a cell are, and reads them from the training's film. A cell has the count of
-// its paths, their weight, their light, and then that light again in *slots*, if the frame's layers
-// need it divided: one for each group, and perhaps one for what glows in the default group.
+// Says what the sums of a cell are, and reads them from the training's film. A cell has the count
+// of its paths, their weight, their light, and then that light again in *slots*, if the frame's
+// layers need it divided: one for each group, and perhaps one for what glows in the default group.
 class CellLayout {
  public:
   static constexpr uint32_t kCount = 0;
@@ -15,6 +15,8 @@ class CellLayout {
   static constexpr uint32_t kLight = 4;
   static constexpr uint32_t kSlots = 7;
   static constexpr uint32_t kMostSlots = LightGroups::kMost + 1;
+  static constexpr uint32_t kLeastPaths = 8;      // No cell of a table has had fewer.
+  static constexpr uint32_t kPathsForAProbe = 4;  // See Cuts::probes.
 
   explicit CellLayout(const Shot& training);
 

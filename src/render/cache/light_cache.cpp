@@ -5,8 +5,19 @@
 namespace ferry {
 namespace {
 
-// If fewer of the training's paths would end in the cache, it saves less than its lookups cost.
-constexpr double kLeastShareEnded = 0.02;
+// The cache pays if it ends this share of the paths that begin on a surface. Any fewer save too
+// little to be worth their bias.
+constexpr double kLeastShareEnded = 1.0 / 3;
+// A path that ends deep within fur or a volume saves as much as this many that end at a surface.
+constexpr uint32_t kWorthOfADeepCut = 8;
+
+Rgb ratio(const Sum* light, const Sum* weight) {
+  const auto of = [&](int i) {
+    if (weight[i] == 0) return 0.0f;
+    return to_float(min(static_cast<double>(light[i]) / static_cast<double>(weight[i]), 0x1p100));
+  };
+  return {of(0), of(1), of(2)};
+}
 
 }  // namespace
 
@@ -22,14 +33,15 @@ LightCache::LightCache(const Shot& training, std::shared_ptr<const Bytes> bytes)
     throw BadInput("the light cache has the wrong size");
   for (size_t place = 0; place < header_.homes + kMostProbes; ++place) {
     const Entry entry(start_of(place));
-    bool is_sound = is_finite(entry.light());
+    bool is_sound = !entry.has_light() || is_finite(entry.light());
     for (uint32_t slot = 0; slot < header_.slots; ++slot) is_sound &= is_finite(entry.slot(slot));
     if (!is_sound) throw BadInput("the light cache has a light that is not finite");
   }
 }
 
 size_t LightCache::most_bytes(const Shot& training) {
-  const size_t cells = min<size_t>(kMostCells, training.light_cache_paths.value());
+  const size_t cells =
+      min<size_t>(kMostCells, training.light_cache_paths.value() / CellLayout::kLeastPaths);
   return bytes_for(homes_for(cells), CellLayout(training).slots());
 }
 
@@ -41,20 +53,26 @@ void LightCacheBuilder::add(const CellSums& settled) {
   FERRY_ASSERT(settled.sums_per_cell() == CellLayout::kSlots + 3 * header_.slots);
   for (size_t row = 0; row < settled.size(); ++row) {
     const std::span<const Sum> sums = settled.sums(row);
+    const CacheCell cell = settled.cell(row);
     const Sum* weight = &sums[CellLayout::kWeight];
-    const bool is_barred = weight[0] == 0 && weight[1] == 0 && weight[2] == 0;
+    const bool has_light = weight[0] != 0 || weight[1] != 0 || weight[2] != 0;
     const auto paths =
         static_cast<uint32_t>(std::min<Sum>(sums[CellLayout::kCount], header_.training_paths));
-    if (!is_barred) ended_paths_ += paths;
-    rows_.push_back({scramble(settled.cell(row).key()), paths, static_cast<uint32_t>(colors_.size())});
-    for (size_t first = CellLayout::kLight; first < sums.size(); first += 3) {
-      const auto ratio = [&](int i) {
-        const auto light = static_cast<double>(sums[first + i]);
-        return weight[i] > 0 ? to_float(min(light / static_cast<double>(weight[i]), 0x1p100)) : 0;
-      };
-      colors_.push_back(is_barred ? LightCache::kBarred
-                                  : LightCache::Color::encode({ratio(0), ratio(1), ratio(2)}));
+    uint64_t without_light = LightCache::kBarred;
+    if (cell.kind() == CacheCell::Kind::kOdds) {
+      probes_ += paths;
+      if (sums[CellLayout::kLight] == 0) continue;
+      without_light = LightCache::kHasOdds | static_cast<uint64_t>(sums[CellLayout::kLight]);
     }
+    if (has_light)
+      ended_paths_ +=
+          uint64_t{paths} * (cell.kind() == CacheCell::Kind::kDeep ? kWorthOfADeepCut : 1);
+    rows_.push_back({scramble(cell.key()), paths, static_cast<uint32_t>(colors_.size())});
+    colors_.push_back(has_light
+                          ? LightCache::Color::encode(ratio(&sums[CellLayout::kLight], weight))
+                          : without_light);
+    for (size_t first = CellLayout::kSlots; first < sums.size(); first += 3)
+      colors_.push_back(LightCache::Color::encode(ratio(&sums[first], weight)));
     if (rows_.size() > LightCache::kMostCells * 5 / 4) keep_best_trained();
   }
 }
@@ -75,7 +93,9 @@ void LightCacheBuilder::keep_best_trained() {
 
 Bytes LightCacheBuilder::finish() {
   keep_best_trained();
-  if (static_cast<double>(ended_paths_) < kLeastShareEnded * header_.training_paths) rows_.clear();
+  const auto from_surfaces = static_cast<double>(probes_ * (CellLayout::kPathsForAProbe - 1));
+  if (getenv("ST")) fprintf(stderr, "ended %.3f\n", double(ended_paths_) / from_surfaces);  // DBG
+  if (static_cast<double>(ended_paths_) < kLeastShareEnded * from_surfaces) rows_.clear();
   std::ranges::sort(rows_, {}, &Row::hash);
   header_.homes = static_cast<uint32_t>(LightCache::homes_for(rows_.size()));
 

@@ -4,14 +4,15 @@
 
 #include "base/math/packing.h"
 #include "render/cache/cell_sums.h"
+#include "render/cache/light_odds.h"
 
 namespace ferry {
 
 // The table of a frame's light cache: for each cell, the light that leaves it, over the weight of
 // the path that sees it. It reads its bytes in place, and all threads share it.
 //
-// The bytes are a Header, and then the entries of a hash table in the order of their hashes. Each is
-// the hash of a cell's key, its light, and then the light of each slot (CellLayout).
+// The bytes are a Header, and then the entries of a hash table in the order of their hashes. Each
+// is the hash of a cell's key, its light or its odds, and then the light of each slot (CellLayout).
 class LightCache {
  public:
   // The most cells that a table has.
@@ -21,7 +22,8 @@ class LightCache {
    public:
     explicit Entry(const uint8_t* start) : start_(start) {}
     uint64_t hash() const { return word_at(0); }
-    bool is_barred() const { return word_at(8) == kBarred; }
+    bool has_light() const { return word_at(8) != kBarred && word_at(8) < kHasOdds; }
+    LightOdds odds() const { return LightOdds(word_at(8)); }
     Rgb light() const { return Color::decode(word_at(8)); }
     Rgb slot(uint32_t number) const { return Color::decode(word_at(16 + size_t{8} * number)); }
 
@@ -45,7 +47,9 @@ class LightCache {
   uint32_t groups() const { return groups_; }
   uint32_t slots() const { return header_.slots; }
 
-  void prefetch(CacheCell cell) const { __builtin_prefetch(start_of(home_of(scramble(cell.key())))); }
+  void prefetch(CacheCell cell) const {
+    __builtin_prefetch(start_of(home_of(scramble(cell.key()))));
+  }
   std::optional<Entry> find(CacheCell cell) const {
     const uint64_t hash = scramble(cell.key());
     const size_t home = home_of(hash);
@@ -68,8 +72,9 @@ class LightCache {
   };
 
   static constexpr size_t kMostProbes = 64;
-  static constexpr uint64_t kUnused = ~uint64_t{0};  // As a hash. Such an entry is barred.
-  static constexpr uint64_t kBarred = 0;             // As a light. No colour is encoded so.
+  static constexpr uint64_t kUnused = ~uint64_t{0};        // As a hash. Such an entry is barred.
+  static constexpr uint64_t kBarred = 0;                   // As a light. No colour is encoded so.
+  static constexpr uint64_t kHasOdds = uint64_t{1} << 63;  // The light's place has LightOdds.
 
   static size_t homes_for(size_t cells) { return cells + cells / 2; }
   static size_t entry_bytes(uint32_t slots) { return 16 + size_t{8} * slots; }
@@ -108,6 +113,7 @@ class LightCacheBuilder {
 
   LightCache::Header header_;
   uint64_t ended_paths_ = 0;
+  uint64_t probes_ = 0;
   std::vector<Row> rows_;
   std::vector<uint64_t> colors_;
 };

@@ -30,7 +30,8 @@ struct Shard {
     if (cell.place() < first || cell.place() >= end) return;
     cells.add(cell, sums);
     if (cells.size() <= most_rows) return;
-    if (const std::optional<uint32_t> dropped = cells.keep_lowest(most_rows * 3 / 4)) end = *dropped;
+    if (const std::optional<uint32_t> dropped = cells.keep_lowest(most_rows * 3 / 4))
+      end = *dropped;
   }
   CellSums take() {
     first = std::exchange(end, limit);
@@ -53,7 +54,8 @@ Bytes train_light_cache(const Shot& training, uint64_t memory, const TrainingTra
   std::deque<Shard> shards;
   for (uint32_t i = 0; i < kShards; ++i) shards.emplace_back(i, layout.sums_per_cell());
   // A vector may have twice the room that it uses.
-  const size_t most_rows = max<size_t>(memory / kShards / (2 * shards[0].cells.bytes_per_row()), 64);
+  const size_t most_rows =
+      max<size_t>(memory / kShards / (2 * shards[0].cells.bytes_per_row()), 64);
 
   LightCacheBuilder builder(training);
   std::mutex building;

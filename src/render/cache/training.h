@@ -7,9 +7,9 @@ namespace ferry {
 // Adds the one sample of a tile of the training to its sums. Any thread may call it.
 using TrainingTracer = std::function<void(TileSums&)>;
 
-// Trains a light cache in one process, on the threads of the calling TBB arena, and returns the bytes
-// of its table. If the cells' sums need more than `memory`, it traces the training again for those
-// that had no room.
+// Trains a light cache in one process, on the threads of the calling TBB arena, and returns the
+// bytes of its table. If the cells' sums need more than `memory`, it traces the training again for
+// those that had no room.
 Bytes train_light_cache(const Shot& training, uint64_t memory, const TrainingTracer& trace);
 
 }  // namespace ferry

@@ -42,7 +42,8 @@ Image image_header(const Shot& shot, const BlobId& scene) {
                       {"ferry:bounces", static_cast<int>(shot.bounces)},
                       {"ferry:camera", camera_to_json(camera)}};
   if (const uint32_t paths = training_paths(shot); paths > 0) {
-    image.attributes["ferry:light_cache"] = shot.light_cache == LightCacheMode::kDeep ? "deep" : "on";
+    image.attributes["ferry:light_cache"] =
+        shot.light_cache == LightCacheMode::kDeep ? "deep" : "on";
     image.attributes["ferry:light_cache_paths"] = static_cast<int>(paths);
   }
   layout.parts().describe(image);

@@ -16,7 +16,8 @@ constexpr uint32_t kSpecular = 3;
 
 }  // namespace
 
-FilmLayout::FilmLayout(const Shot& shot) : groups_(shot), parts_(shot), has_cuts_(shot.is_training) {
+FilmLayout::FilmLayout(const Shot& shot)
+    : groups_(shot), parts_(shot), has_cuts_(shot.is_training) {
   const Aovs& aovs = shot.aovs;
   add_channels("", "RGB", Source::kBeauty, 0);
   add_channels("", "A", Source::kMean, kAlpha);

@@ -29,7 +29,7 @@ struct Scatter {
   // One from the landing, and one from a point in the medium on the ray's way.
   boost::container::static_vector<ShadowRay, 2> shadows;
   std::optional<PathRay> next;
-  bool forks = false;  // Nothing else came of it: the ray is cast again, as two.
+  bool forks = false;   // Nothing else came of it: the ray is cast again, as two.
   bool is_cut = false;  // It ended in the light cache. Only the fog may have cast rays.
 };
 

@@ -1,11 +1,12 @@
 #include "render/shade/cuts.h"
 
+#include "render/cache/knob.h"
 #include "shading/bsdf/bsdf.h"
-
 namespace ferry {
 namespace {
 
-// A path may be cut once the GGX alphas of its bounces add up to this, which a diffuse one passes.
+// A path has been diffused once the GGX alphas of its bounces add up to this, which a diffuse one
+// passes.
 constexpr float kLeastAlphas = 0.8f;
 // A metal that is smoother than this is a mirror, and what it shows is traced.
 constexpr float kLeastMetalRoughness = 0.35f;
@@ -15,6 +16,13 @@ constexpr float kSmoothRoughness = 0.5f;
 // What a black surface still reflects.
 constexpr float kLeastColor = 0.04f;
 
+// Odds need a hundred paths or more, so their cells are wide.
+constexpr float kCubesAcrossOdds = 8;
+
+// With `deep`, a path is cut once it has scattered at so many fibres, or collisions.
+#define kFibresBeforeCut uint32_t(KNOB(FIBRES, 3))
+#define kCollisionsBeforeCut uint32_t(KNOB(COLLISIONS, 8))
+
 // Rounds down to a multiple of which any number can be taken from `whole`, and leave a float. A
 // film's sums hold such multiples exactly too.
 float exact_part_of(float whole, float part) {
@@ -22,42 +30,125 @@ float exact_part_of(float whole, float part) {
   return std::floor(part / step) * step;
 }
 
+Mask is_opaque_and_rough(const TexturedSurfaces& surfaces) {
+  const auto of = [&](auto member) { return gather(surfaces.parameters, member); };
+  return !(of(&SurfaceParameters::transmission_weight) > 0) &&
+         (!(of(&SurfaceParameters::metalness) > 0.5f) ||
+          of(&SurfaceParameters::roughness) > kLeastMetalRoughness);
+}
+
 }  // namespace
 
 Mask Cuts::at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSurfaces& surfaces,
                        Words unlinked) const {
+  lanes = lanes && !gather(packet_.paths, &PathRay::is_past_cut);
+  const Mask deep = deep_among(lanes && packet_.minor, &PathRay::fibres, kFibresBeforeCut);
   const float from_camera = ShortFloat(frame_.camera.pixel_spread()).value();
-  lanes = lanes && packet_.competes() &&
-          packet_.cone_spread - from_camera > kLeastAlphas * kSpreadPerRoughness &&
-          gather([&](int lane) { return !packet_.paths[lane]->is_past_cut; });
-  if (!any(lanes)) return false;
-  const auto of = [&](auto member) { return gather(surfaces.parameters, member); };
-  const Floats roughness = of(&SurfaceParameters::roughness);
-  const Mask metal = of(&SurfaceParameters::metalness) > 0.5f;
-  lanes = lanes && !(of(&SurfaceParameters::transmission_weight) > 0) &&
-          (!metal || roughness > kLeastMetalRoughness);
-  if (!any(lanes)) return false;
+  const Mask diffused = packet_.cone_spread - from_camera > kLeastAlphas * kSpreadPerRoughness;
+  lanes = lanes && !deep && (diffused || packet_.competes());
+  if (any(lanes)) lanes = lanes && is_opaque_and_rough(surfaces);
+  if (!any(lanes || deep)) return false;
 
+  // A narrow lobe must go farther before it covers several cells.
+  const Floats reach = packet_.distance / select(diffused, 1, max(1, packet_.pdf * kPi));
+  const auto of = [&](auto member) { return gather(surfaces.parameters, member); };
   const WideRgb color = albedo(surfaces.parameters, surfaces.extras);
-  const Mask glossy = metal || packet_.minor ||
-                      (max_component(color) < kDarkColor && roughness < kSmoothRoughness);
+  const Mask glossy =
+      packet_.minor || of(&SurfaceParameters::metalness) > 0.5f ||
+      (max_component(color) < kDarkColor && of(&SurfaceParameters::roughness) < kSmoothRoughness);
   const WideVec3& direction = packet_.ray.direction;
   const WideVec3 facing = select(
       glossy, direction, select(dot(point.normal, direction) <= 0, point.normal, -point.normal));
   PerLane<Site> sites;
   for (const int lane : lanes) {
-    sites[lane] = far_site(lane, in_lane(point.position, lane),
+    sites[lane] = far_site(reach[lane], in_lane(point.position, lane),
                            glossy[lane] ? CacheCell::Kind::kGlossy : CacheCell::Kind::kMatte,
                            in_lane(facing, lane), unlinked[lane]);
   }
-  return cut(lanes, sites, color + WideRgb::gray(kLeastColor));
+  for (const int lane : deep)
+    sites[lane] = deep_site(lane, in_lane(point.position, lane), unlinked[lane]);
+  return cut(lanes || deep, sites, color + WideRgb::gray(kLeastColor));
+}
+
+Mask Cuts::probes(Mask lanes, const SurfacePoints& point, const TexturedSurfaces& surfaces,
+                  Words unlinked) const {
+  lanes = lanes && !packet_.minor && gather([&](int lane) {
+            const PathRay& path = *packet_.paths[lane];
+            return path.scatterings() == 0 &&
+                   (path.key.pixel.x + 2 * path.key.pixel.y) % CellLayout::kPathsForAProbe == 0;
+          });
+  if (!any(lanes)) return false;
+  lanes = lanes && is_opaque_and_rough(surfaces);
+  const Floats choice = packet_.sampler(frame_).draw(packet_.numbers(kLightNumbers))[2];
+  PerLane<Site> sites;
+  for (const int lane : lanes)
+    sites[lane] = {
+        cell_of_odds(lane, point, unlinked[lane]).with_bin(LightOdds::bin_of(choice[lane])), 1};
+  return cut(lanes, sites,
+             albedo(surfaces.parameters, surfaces.extras) + WideRgb::gray(kLeastColor));
+}
+
+LearnedOdds Cuts::odds_at(Mask lanes, const SurfacePoints& point, Words unlinked) const {
+  LearnedOdds learned;
+  uint32_t known = 0;
+  for (const int lane : lanes && !packet_.minor) {
+    if (const auto entry = frame_.light_cache->find(cell_of_odds(lane, point, unlinked[lane]))) {
+      learned.odds[lane] = entry->odds();
+      known |= 1U << lane;
+    }
+  }
+  learned.lanes = Mask::of_bits(known);
+  return learned;
+}
+
+CacheCell Cuts::cell_of_odds(int lane, const SurfacePoints& point, uint32_t unlinked) const {
+  const Vec3d position = in_lane(point.position, lane);
+  const Vec3f normal = in_lane(point.normal, lane);
+  const bool is_in_front = dot(normal, packet_.paths[lane]->ray.direction) <= 0;
+  return frame_.cells->cell_at(position, frame_.cells->side_at(position) * kCubesAcrossOdds,
+                               CacheCell::Kind::kOdds, is_in_front ? normal : -normal,
+                               unlinked << CacheCell::kBitsOfBins);
+}
+
+Mask Cuts::at_collisions(const Collisions& collisions, Words unlinked) const {
+  const Mask lanes = deep_among(
+      packet_.live && packet_.may_scatter && !gather(packet_.paths, &PathRay::is_past_cut),
+      &PathRay::collisions, kCollisionsBeforeCut);
+  if (!any(lanes)) return false;
+  PerLane<Site> sites;
+  for (const int lane : lanes)
+    sites[lane] = deep_site(lane, in_lane(collisions.position, lane), unlinked[lane]);
+  return cut(lanes, sites, collisions.scattering + collisions.clearness);
+}
+
+Mask Cuts::deep_among(Mask lanes, uint16_t PathRay::*vertices, uint32_t least) const {
+  if (frame_.shot.light_cache != LightCacheMode::kDeep) return false;
+  return lanes && gather([&](int lane) { return packet_.paths[lane]->*vertices >= least; });
+}
+
+// All of a pixel's paths come to the same few cells here, which would show as blocks. So each looks
+// a random step away, and the pixel blends the cells about it.
+Cuts::Site Cuts::deep_site(int lane, Vec3d position, uint32_t unlinked) const {
+  const Vec3f direction = packet_.paths[lane]->ray.direction;
+  const uint64_t bits = hash_of(bits_of(direction.x), bits_of(direction.y), bits_of(direction.z));
+  const auto step = [&](int axis) {
+    return static_cast<double>((bits >> 20 * axis & 1023) + (bits >> (20 * axis + 10) & 1023)) /
+               1023 -
+           1;
+  };
+  const double reach = frame_.cells->reach_at(position) * KNOB(DSIZE, 1) * KNOB(JITTER, 1);
+  position += Vec3d{step(0), step(1), step(2)} * reach;
+  const float side = frame_.cells->side_at(position) * float(KNOB(DSIZE, 1));
+  return {frame_.cells->cell_at(position, side, CacheCell::Kind::kDeep,
+                                direction * float(KNOB(DIR, 0)), unlinked),
+          CacheCell::kRanks};
 }
 
 // A ray that is shorter than a cell would show the cell's edges, and so goes on.
-Cuts::Site Cuts::far_site(int lane, Vec3d position, CacheCell::Kind kind, Vec3f facing,
+Cuts::Site Cuts::far_site(float reach, Vec3d position, CacheCell::Kind kind, Vec3f facing,
                           uint32_t unlinked) const {
   const float side = frame_.cells->side_at(position);
-  const float cells = packet_.distance[lane] / side;
+  const float cells = reach / side;
   if (!(cells > 1)) return {};
   return {frame_.cells->cell_at(position, side, kind, facing, unlinked),
           min(static_cast<int>(bits_of(cells) >> 23) - 126, CacheCell::kRanks)};
@@ -79,7 +170,7 @@ Mask Cuts::cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) con
   uint32_t ended = 0;
   for (const int lane : lanes) {
     const std::optional<LightCache::Entry> entry = look_up(sites[lane]);
-    if (!entry || entry->is_barred()) continue;
+    if (!entry || !entry->has_light()) continue;
     add_light(lane, in_lane(weight, lane), *entry);
     packet_.result(lane).is_cut = true;
     ended |= 1U << lane;
@@ -94,7 +185,8 @@ std::optional<LightCache::Entry> Cuts::look_up(const Site& site) const {
   return std::nullopt;
 }
 
-// The slots only divide the light, and do so exactly. So the beauty has the same bits with any layers.
+// The slots only divide the light, and do so exactly. So the beauty has the same bits with any
+// layers.
 void Cuts::add_light(int lane, Rgb weight, const LightCache::Entry& entry) const {
   const LightCache& cache = *frame_.light_cache;
   const PathRay& path = *packet_.paths[lane];

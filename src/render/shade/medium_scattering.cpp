@@ -96,6 +96,7 @@ void MediumScattering::sample_phase() const {
     if (u[2][lane] >= opacity_[lane]) continue;
 
     landing.scatter.next.reset();
+    if (frame_.shot.is_training) landing.scatter.first_hit.reset();
     if (!shown_[lane]) continue;
     const PathRay& path = *landing.path;
     const double distance = profile(lane).distance_at(depth_of(u[2][lane]));

@@ -334,9 +334,18 @@ void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& brick
                   -in_lane(packet.ray.direction, lane), collisions.objects[lane]);
   }
   if (frame_.shot.aovs.has_motion()) add_motion_vectors(frame_, packet, bricks);
+  const Mask shown = packet.live;
+  if (frame_.cells) {
+    const Cuts cuts(frame_, packet);
+    const Mask cut = cuts.at_collisions(collisions, unlinked_from(collisions.objects));
+    const Mask ended = frame_.shot.is_training ? false : cut;
+    for (const int lane : ended) packet.result(lane).next.reset();
+    cuts.go_past(cut);
+    packet.live = shown && !ended;
+  }
   for (const int lane : collisions.sample_lights(texturing_))
     packet.landings[lane]->reads = texturing_.reads_of(lane);
-  packet.live = packet.live || (met && !stopped);  // A holdout that is crossed leaves the fog.
+  packet.live = shown || (met && !stopped);  // A holdout that is crossed leaves the fog.
 }
 
 // A path goes on through panes after its last bounce, since light sampling leaves it a share of the
@@ -429,20 +438,31 @@ Words Shader::unlinked_from(const PerLane<NameKey>& objects) const {
 Mask Shader::bounce(const Packet& packet, Mask lanes, const SurfacePoints& point,
                     const PerLane<NameKey>& objects, Mask glowing, const Surfaces* hit) {
   const Words unlinked = unlinked_from(objects);
+  const auto cast_rays = [&](Mask from, const LearnedOdds* odds) {
+    const Vertices vertices(frame_, packet, from, point, surfaces_, unlinked,
+                            unblocked_by(frame_, objects));
+    const Mask lacking = vertices.sample_lights(texturing_, odds);
+    if (!samples_bsdfs_) return lacking;
+    if (const Mask entering = vertices.sample_bsdfs(glowing); any(entering)) {
+      FERRY_ASSERT(hit != nullptr);
+      Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, *hit});
+    }
+    return lacking;
+  };
+  if (!frame_.cells) return cast_rays(lanes, nullptr);
+
   const Cuts cuts(frame_, packet);
-  const Mask cut = frame_.cells ? cuts.at_surfaces(lanes, point, surfaces_, unlinked) : false;
-  if (!frame_.shot.is_training) lanes = lanes && !cut;
-  if (!any(lanes)) return false;
-  const Vertices vertices(frame_, packet, lanes, point, surfaces_, unlinked,
-                          unblocked_by(frame_, objects));
-  const Mask lacking = vertices.sample_lights(texturing_);
-  if (!samples_bsdfs_) return lacking;
-  if (const Mask entering = vertices.sample_bsdfs(glowing); any(entering)) {
-    FERRY_ASSERT(hit != nullptr);
-    Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, *hit});
+  const Mask cut = cuts.at_surfaces(lanes, point, surfaces_, unlinked);
+  if (frame_.shot.is_training) {
+    const Mask probes = cuts.probes(lanes && !cut, point, surfaces_, unlinked);
+    const Mask lacking = cast_rays(lanes, nullptr);
+    cuts.go_past(cut);
+    for (const int lane : probes) packet.result(lane).next.reset();
+    return lacking;
   }
-  cuts.go_past(cut && lanes);
-  return lacking;
+  if (!any(lanes && !cut)) return false;
+  const LearnedOdds odds = cuts.odds_at(lanes && !cut, point, unlinked);
+  return cast_rays(lanes && !cut, any(odds.lanes) ? &odds : nullptr);
 }
 
 }  // namespace ferry

@@ -18,6 +18,10 @@ void Shader::through_media(Packet& packet, Shade shade_landings) {
   texturing_.begin_packet();
   meeting_.clear();
   if (frame_.has_media) packet.cross(frame_.media);
+  // A path of the training has one cut. So it either reaches its landing whole, or the fog takes
+  // it.
+  if (frame_.shot.is_training)
+    packet.unscattered = select(gather(packet.paths, &PathRay::is_past_cut), packet.unscattered, 1);
   const Mask landed = packet.live;
   shade_landings();
   if (!frame_.media.scatter()) return;

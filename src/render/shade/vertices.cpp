@@ -82,6 +82,23 @@ Floats specular_share(const WideRgb& whole, const WideRgb& diffuse) {
   return floor(clamp(1 - most, 0, 1) * 255);
 }
 
+// Changes the two numbers that choose a light, and returns the weight that makes up for it. MIS
+// goes on by the usual odds on both sides, so no next ray needs to know of these.
+Floats choose_by(const LearnedOdds& learned, Floats& high, Floats& low) {
+  PerLane<Vec3f> chosen;
+  for (const int lane : learned.lanes) {
+    const auto [number, weight] =
+        learned.odds[lane].choose(to_double(high[lane]) + to_double(low[lane]) * 0x1p-24);
+    const double steps = std::floor(number * 0x1p24);
+    chosen[lane] = {to_float(steps * 0x1p-24),
+                    min(to_float(number * 0x1p24 - steps), kOneMinusEpsilon), weight};
+  }
+  const WideVec3 all = gather([&](int lane) { return chosen[lane]; });
+  high = select(learned.lanes, all.x, high);
+  low = select(learned.lanes, all.y, low);
+  return select(learned.lanes, all.z, 1);
+}
+
 }  // namespace
 
 // The ray cone has recorded the sum of the GGX alphas along the path, with one for a diffuse
@@ -267,9 +284,10 @@ Floats Vertices::thin_out_shadows(const WideRgb& value) const {
   return select(hair_, select(draw(kFibreNumbers)[0] < chance, 1 / chance, Floats(0)), Floats(1));
 }
 
-Mask Vertices::sample_lights(Texturing& texturing) const {
+Mask Vertices::sample_lights(Texturing& texturing, const LearnedOdds* learned) const {
   if (!any(bsdf_.spreads())) return false;
-  const std::array<Floats, 4> u = draw(kLightNumbers);
+  std::array<Floats, 4> u = draw(kLightNumbers);
+  const Floats against_odds = learned != nullptr ? choose_by(*learned, u[2], u[3]) : 1;
   const WideRay near_side = point_.spawn(point_.normal * side_, frame_.has_fine_rays);
   const Receivers receivers = PathRay::receiver_at(near_side, receiver_normal_, unlinked_,
                                                    packet_.times_for_lights(frame_));
@@ -292,6 +310,7 @@ Mask Vertices::sample_lights(Texturing& texturing) const {
   Floats weight = select(has_no_rival, 1, mis_weight(light.pdf, ShortFloat::rounded(bsdf.pdf)));
   const Floats on_diffuse = apply_lobe_factors(origins, wi, bsdf.value, weight);
   if (any(hair_)) weight = weight * thin_out_shadows(packet_.throughput * bsdf.value * weight);
+  if (learned != nullptr) weight = weight * against_odds;
   const WideRgb arriving =
       packet_.throughput * bsdf.value * frame_.colors(light.radiance) *
       (weight / light.pdf * to_float(frame_.shot.camera.exposure) * packet_.unscattered);

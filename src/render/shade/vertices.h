@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/math/basis.h"
+#include "render/cache/light_odds.h"
 #include "render/shade/packet.h"
 #include "shading/bsdf/bsdf.h"
 
@@ -12,6 +13,12 @@ namespace ferry {
 // a mirror is not changed, and light still goes straight through a pane.
 void regularize(const Frame& frame, const Packet& packet, TexturedSurfaces& surfaces);
 
+// The odds of the lights in some lanes, from a light cache.
+struct LearnedOdds {
+  Mask lanes = false;
+  PerLane<LightOdds> odds;
+};
+
 // The scattering events of a packet's paths. The rays that they cast go to its landings.
 class Vertices {
  public:
@@ -21,7 +28,7 @@ class Vertices {
            const TexturedSurfaces& surfaces, Words unlinked = 0, Words unblocked = 0);
 
   // Next-event estimation. Returns the lanes that lacked a texture page.
-  Mask sample_lights(Texturing& texturing) const;
+  Mask sample_lights(Texturing& texturing, const LearnedOdds* learned = nullptr) const;
   // `glowing` are the lanes whose landing has given light. Returns those whose next ray goes under
   // the surface, for Walks to begin.
   Mask sample_bsdfs(Mask glowing) const;

@@ -12,6 +12,7 @@ namespace ferry {
 namespace {
 
 // Unless the shot says otherwise, there is a path for every pixel or two, within these bounds.
+// `deep` has twice as many, since a pixel shows the noise of its few cells.
 constexpr uint64_t kLeastUsualTraining = 1 << 18;
 constexpr uint64_t kMostUsualTraining = 1 << 22;
 // A frame with fewer paths than this for each path of its training is a draft.
@@ -51,9 +52,13 @@ AskedOfCache asked_of_cache(std::span<const PathLayer> layers, const LightGroups
     for (const std::string& group : groups.names())
       takers[state].push_back(automaton.with_light(state, group));
     takers[state].push_back(automaton.with_glow(state));
-    for (const PathEvent rough : {kDiffuse, kTranslucency, kSubsurface, kGlossy, kGlossyCoat, kSheen,
-                                  kHair, kRoughGlass, kVolume})
+    for (const PathEvent rough : {kDiffuse, kTranslucency, kSubsurface, kGlossy, kGlossyCoat,
+                                  kSheen, kHair, kRoughGlass, kVolume})
       at_a_cut.set(automaton.after(state, rough));
+  }
+  // A path that has been diffused may be cut after any further events.
+  for (State state = 0; state != count; ++state) {
+    if (at_a_cut[state]) at_a_cut |= states_beyond(automaton, state);
   }
   AskedOfCache asked;
   for (State cut = 0; cut != count; ++cut) {
@@ -78,7 +83,8 @@ uint32_t training_paths(const Shot& shot) {
   if (shot.bounces < (shot.light_cache == LightCacheMode::kDeep ? 1 : 2)) return 0;
   if (shot.light_cache_paths) return *shot.light_cache_paths;
   const uint64_t pixels = uint64_t{shot.width} * shot.height;
-  const uint64_t paths = clamp(std::bit_floor(pixels), kLeastUsualTraining, kMostUsualTraining);
+  const uint64_t paths = clamp(std::bit_floor(pixels), kLeastUsualTraining, kMostUsualTraining) *
+                         (shot.light_cache == LightCacheMode::kDeep ? 2 : 1);
   return pixels * shot.samples < kPathsForATrainingPath * paths ? 0 : static_cast<uint32_t>(paths);
 }
 
@@ -119,7 +125,8 @@ void check_layers_for_light_cache(const Shot& shot) {
   }
   if (asked.by_group != 0 && groups.names().size() > LightGroups::kMost) {
     throw BadInput(
-        "the layer \"{}\" tells light groups apart, and the light cache keeps at most {} beside the "
+        "the layer \"{}\" tells light groups apart, and the light cache keeps at most {} beside "
+        "the "
         "default; use fewer groups, or turn \"light_cache\" off",
         layers[std::countr_zero(asked.by_group)].name, LightGroups::kMost - 1);
   }

@@ -211,8 +211,6 @@ void check_relations(const Shot& shot, const Place& place) {
   }
   if (shot.shutter_range[0] > shot.shutter_range[1])
     (place / "shutter_range").fail("must not end before it begins");
-  if (shot.light_cache == LightCacheMode::kDeep)
-    (place / "light_cache").fail("\"deep\" is not supported yet; use \"on\"");
   check_counts(shot.lights, place / "lights");
   if (shot.emitters.size() > kMaxEmitterSettings)
     (place / "emitters").fail("there may be at most {}", kMaxEmitterSettings);
