@@ -37,7 +37,7 @@ class LightCache {
     const uint8_t* start_;
   };
 
-  // Throws BadInput unless the bytes are a sound table for that training.
+  // Throws BadInput unless the bytes begin with a sound table for that training.
   LightCache(const Shot& training, std::shared_ptr<const Bytes> bytes);
   static size_t most_bytes(const Shot& training);
 
