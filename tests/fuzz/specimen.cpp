@@ -8,10 +8,12 @@
 #include "base/units.h"
 #include "protocol/probe/kernel_probe.h"
 #include "protocol/probe/probe_scene.h"
+#include "render/cache/training.h"
 #include "render/local_tracer.h"
 #include "render/shot_text.h"
 #include "scene/image_blob.h"
 #include "scene/scene_folder.h"
+#include "shading/shot/light_cache_shot.h"
 #include "store/byte_stream.h"
 
 namespace ferry::fuzz {
@@ -135,11 +137,21 @@ void Specimen::trace() const {
   small.height = min(shot.height, kTracedSide);
   small.bounces = min(shot.bounces, kTracedBounces);
   small.crop.reset();
-  const Frame frame(std::make_shared<SceneIndex>(blobs.read(index), "the index"), small,
-                    [this](const BlobId& id) { return blobs.read(id); });
-  RegionCache regions(*frame.scene, blobs, kCacheBytes);
-  const ResealedPages resealed(blobs, *frame.scene);
+  small.light_cache_paths = kLeastTrainingPaths;
+  const auto core = std::make_shared<const FrameCore>(
+      std::make_shared<SceneIndex>(blobs.read(index), "the index"), small,
+      [this](const BlobId& id) { return blobs.read(id); });
+  RegionCache regions(*core->scene, blobs, kCacheBytes);
+  const ResealedPages resealed(blobs, *core->scene);
   PageCache pages(kCacheBytes);
+  std::shared_ptr<const Bytes> table;
+  if (uses_light_cache(small)) {
+    const Frame training(core, training_shot(small));
+    table = std::make_shared<Bytes>(train_small_light_cache(training.shot, [&](TileSums& tile) {
+      LocalTracer(training, resealed, regions, pages).add_samples(0, 1, tile);
+    }));
+  }
+  const Frame frame(core, small, table);
   TileSums film(small.window(), FilmLayout(small));
   LocalTracer(frame, resealed, regions, pages).add_samples(small.samples - 1, small.samples, film);
 

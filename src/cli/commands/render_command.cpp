@@ -136,10 +136,9 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   const OutputFrame time = time_of(options.import, number);
   const std::string output = numbered(options.output, time);
   options.finishing.check(output, chosen.shot.color_space);
-  const auto load = [&](const BlobId& id) { return load_shot_blob(chosen, scene, id); };
-  const bool is_cached = uses_light_cache(chosen.shot);
-  std::optional<Frame> stage(std::in_place, scene.index(),
-                             is_cached ? training_shot(chosen.shot) : chosen.shot, load);
+  const auto core = std::make_shared<const FrameCore>(
+      scene.index(), chosen.shot,
+      [&](const BlobId& id) { return load_shot_blob(chosen, scene, id); });
   // An earlier peak is that of a bake, and a later frame's has the caches in it.
   const uint64_t peak = peak_resident_bytes();
   const uint64_t loading_peak = peak > earlier_peak && !loading_bytes ? peak : 0;
@@ -147,11 +146,9 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   const uint64_t finishing = options.finishing.least_bytes(chosen.shot.window());
   reference.require_room_for(chosen.shot, loading_peak, finishing);
   Training training;
-  if (is_cached) {
-    training = train(*stage, reference);
-    stage.emplace(scene.index(), chosen.shot, load, training.cache.table);
-  }
-  const Frame& frame = *stage;
+  if (uses_light_cache(chosen.shot))
+    training = train({core, training_shot(chosen.shot)}, reference);
+  const Frame frame(core, std::move(chosen.shot), training.cache.table);
   Viewer* viewer = options.display.viewer();
   if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
   ReferenceResult result = trace(frame, reference, viewer);

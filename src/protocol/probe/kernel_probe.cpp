@@ -13,9 +13,11 @@
 #include "protocol/probe/schema_hash.h"
 #include "protocol/versions.h"
 #include "protocol/wire/ray_record.h"
+#include "render/cache/training.h"
 #include "render/film/film_layout.h"
 #include "render/local_tracer.h"
 #include "scene/image_blob.h"
+#include "shading/shot/light_cache_shot.h"
 
 namespace ferry {
 namespace {
@@ -64,6 +66,37 @@ uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs, uint64_t& ray
   for (const auto& channel : image.channels)
     hash = hash_bytes(bytes_of<float>(channel.second), hash);
   return hash;
+}
+
+// It looks along the floor at a part of the scene, so that many paths go from one surface to
+// another.
+Shot cached_shot(const ProbeScene& scene) {
+  Shot shot = scene.shots.front();
+  shot.camera = {.position = {-5, 3, 6}, .look_at = {}, .fov = 20};
+  shot.width = 16;
+  shot.height = 12;
+  return shot;
+}
+
+// Of a light cache's training, and of its table and the frame that ends paths there.
+uint64_t hash_of_cached(const std::shared_ptr<const SceneIndex>& index, Shot shot,
+                        const BlobSource& blobs, ProbeHashes& hashes) {
+  shot.light_cache = LightCacheMode::kDeep;
+  shot.light_cache_paths = 1024;
+  const auto core = std::make_shared<const FrameCore>(
+      index, shot, [&](const BlobId& id) { return blobs.read(id); });
+  const Frame training(core, training_shot(shot));
+  RegionCache regions(*index, blobs, kCacheBytes);
+  PageCache pages(kCacheBytes);
+  uint64_t hash = 0;
+  const auto table =
+      std::make_shared<const Bytes>(train_small_light_cache(training.shot, [&](TileSums& film) {
+        LocalTracer(training, blobs, regions, pages).add_samples(0, 1, film);
+        hash = hash_bytes(bytes_of<Sum>(film.sums()));
+      }));
+  const Frame frame(core, shot, table);
+  hashes.ends_paths_in_a_cache = frame.light_cache != nullptr;
+  return hash_of(hash_bytes(*table, hash), hash_of_sums(frame, blobs, hashes.rays));
 }
 
 }  // namespace
@@ -160,6 +193,7 @@ ProbeHashes bake_and_render(const ProbeScene& scene) {
     if (&shot == &scene.shots.front() || shot.fog.density > 0 || shot.camera.near_clip > 0)
       render(wide, shot);
   }
+  hashes.sums = hash_of(hashes.sums, hash_of_cached(index, cached_shot(scene), blobs, hashes));
   return hashes;
 }
 

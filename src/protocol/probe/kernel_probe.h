@@ -18,6 +18,7 @@ struct ProbeHashes {
   uint64_t blobs = 0;
   uint64_t sums = 0;
   uint64_t rays = 0;  // Of the record of every ray that was cast.
+  bool ends_paths_in_a_cache = false;
 };
 
 // The sink gets every blob but the index and the shots' images. A wide scene has its meshes in a

@@ -94,7 +94,6 @@ void LightCacheBuilder::keep_best_trained() {
 Bytes LightCacheBuilder::finish() {
   keep_best_trained();
   const auto from_surfaces = static_cast<double>(probes_ * (CellLayout::kPathsForAProbe - 1));
-  if (getenv("ST")) fprintf(stderr, "ended %.3f\n", double(ended_paths_) / from_surfaces);  // DBG
   if (static_cast<double>(ended_paths_) < kLeastShareEnded * from_surfaces) rows_.clear();
   std::ranges::sort(rows_, {}, &Row::hash);
   header_.homes = static_cast<uint32_t>(LightCache::homes_for(rows_.size()));

@@ -2,14 +2,13 @@
 
 #include <algorithm>
 
-#include "render/cache/knob.h"
 #include "render/cache/light_odds.h"
 
 namespace ferry {
 namespace {
 
 // A pixel sees many cells of surfaces, and their errors cancel. It sees only a few deep ones.
-#define kLeastDeepPaths Sum(KNOB(DLEAST, 1024))
+constexpr uint32_t kLeastDeepPaths = 64;
 // A wall matters if one of its sides is this many times as bright as the other.
 constexpr double kContrastOfAWall = 4;
 // Most paths find little light even in a bright place, so a few dark ones prove nothing. The dark

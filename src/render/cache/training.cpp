@@ -81,4 +81,16 @@ Bytes train_light_cache(const Shot& training, uint64_t memory, const TrainingTra
   return builder.finish();
 }
 
+Bytes train_small_light_cache(const Shot& training, const TrainingTracer& trace) {
+  TileSums film(training.window(), FilmLayout(training));
+  trace(film);
+  const CellLayout layout(training);
+  CellSums cells(layout.sums_per_cell());
+  layout.for_each_record(film,
+                         [&](CacheCell cell, std::span<const Sum> sums) { cells.add(cell, sums); });
+  LightCacheBuilder builder(training);
+  builder.add(settle_cells(std::move(cells)));
+  return builder.finish();
+}
+
 }  // namespace ferry

@@ -11,5 +11,7 @@ using TrainingTracer = std::function<void(TileSums&)>;
 // bytes of its table. If the cells' sums need more than `memory`, it traces the training again for
 // those that had no room.
 Bytes train_light_cache(const Shot& training, uint64_t memory, const TrainingTracer& trace);
+// The same on the calling thread, for a training so small that it can be one tile.
+Bytes train_small_light_cache(const Shot& training, const TrainingTracer& trace);
 
 }  // namespace ferry

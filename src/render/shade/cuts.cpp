@@ -1,7 +1,7 @@
 #include "render/shade/cuts.h"
 
-#include "render/cache/knob.h"
 #include "shading/bsdf/bsdf.h"
+
 namespace ferry {
 namespace {
 
@@ -20,8 +20,8 @@ constexpr float kLeastColor = 0.04f;
 constexpr float kCubesAcrossOdds = 8;
 
 // With `deep`, a path is cut once it has scattered at so many fibres, or collisions.
-#define kFibresBeforeCut uint32_t(KNOB(FIBRES, 3))
-#define kCollisionsBeforeCut uint32_t(KNOB(COLLISIONS, 8))
+constexpr uint32_t kFibresBeforeCut = 3;
+constexpr uint32_t kCollisionsBeforeCut = 8;
 
 // Rounds down to a multiple of which any number can be taken from `whole`, and leave a float. A
 // film's sums hold such multiples exactly too.
@@ -132,15 +132,12 @@ Cuts::Site Cuts::deep_site(int lane, Vec3d position, uint32_t unlinked) const {
   const Vec3f direction = packet_.paths[lane]->ray.direction;
   const uint64_t bits = hash_of(bits_of(direction.x), bits_of(direction.y), bits_of(direction.z));
   const auto step = [&](int axis) {
-    return static_cast<double>((bits >> 20 * axis & 1023) + (bits >> (20 * axis + 10) & 1023)) /
-               1023 -
-           1;
+    const uint64_t sum = (bits >> 20 * axis & 1023) + (bits >> (20 * axis + 10) & 1023);
+    return static_cast<double>(sum) / 1023 - 1;
   };
-  const double reach = frame_.cells->reach_at(position) * KNOB(DSIZE, 1) * KNOB(JITTER, 1);
-  position += Vec3d{step(0), step(1), step(2)} * reach;
-  const float side = frame_.cells->side_at(position) * float(KNOB(DSIZE, 1));
-  return {frame_.cells->cell_at(position, side, CacheCell::Kind::kDeep,
-                                direction * float(KNOB(DIR, 0)), unlinked),
+  position += Vec3d{step(0), step(1), step(2)} * to_double(frame_.cells->reach_at(position));
+  const float side = frame_.cells->side_at(position);
+  return {frame_.cells->cell_at(position, side, CacheCell::Kind::kDeep, {}, unlinked),
           CacheCell::kRanks};
 }
 

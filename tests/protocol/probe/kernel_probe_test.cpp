@@ -24,6 +24,10 @@ TEST(KernelProbe, IsTheSameEachTime) {
   EXPECT_FALSE(shows([](ProbeScene&) {}));
 }
 
+TEST(KernelProbe, EndsPathsInALightCache) {
+  EXPECT_TRUE(bake_and_render(ProbeScene()).ends_paths_in_a_cache);
+}
+
 TEST(KernelProbe, NoticesTheLastBitOfAnyMaterialsColour) {
   const std::vector<Material> materials = ProbeScene().materials;
   for (size_t i = 0; i < materials.size(); ++i) {

@@ -6,6 +6,8 @@ import numpy
 from numpy.testing import assert_allclose, assert_array_equal
 
 from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, glass, lambert, metal, rotate, scale, square, translate
+from usd_stages import bound
+from usd_volumes import box, smoke, volume
 
 LAMP = {"type": "sphere", "center": [-0.5, 0.6, 0.2], "radius": 0.1, "radiance": [40, 30, 20]}
 FILL = {"type": "point", "position": [0.6, -0.2, 0.5], "intensity": [0.1, 0.2, 0.4]}
@@ -160,12 +162,50 @@ class Layers(CacheTest):
             self.assert_fails(options, f'"{expression.split("=")[0]}"', "light_cache")
 
     def test_what_the_camera_sees_first_keeps_its_bits_with_a_holdout(self):
-        shot = {"spp": 8, "aovs": ["albedo", "depth", "direct"], "objects": [{"name": "box", "holdout": True}]}
+        shot = {"spp": 8, "aovs": ["albedo", "depth"], "objects": [{"name": "box", "holdout": True}]}
         cached, plain = (self.image(room(), **shot | how) for how in (CACHED, {}))
-        for name in "A", "albedo.R", "depth.Z", "direct.G":
+        for name in "A", "albedo.R", "depth.Z":
             assert_array_equal(cached[name], plain[name])
         self.assertGreater((cached["A"] == 0).sum(), 20)
         self.assertEqual(cached.rgb[cached["A"] == 0].max(), 0)
+
+
+class Odds(CacheTest):
+    def test_lights_that_never_arrive_get_few_samples_and_the_others_keep_their_light(self):
+        outside = [{"type": "distant", "direction": [x, -1, 0.3], "irradiance": 50} for x in (-1, 0, 1)]
+        shot = {"lights": [FILL, *outside], "aovs": ["direct"], "spp": 16}
+        exact = layer(self.image(room(), **shot | {"lights": [FILL], "spp": 256}), "direct")
+        plain, cached = (layer(self.image(room(), **shot | how), "direct") for how in ({}, CACHED | {"light_cache_paths": 1 << 19}))
+        assert_allclose(cached.mean((0, 1)), exact.mean((0, 1)), rtol=0.02)
+        self.assertLess(abs(cached - exact).mean(), 0.6 * abs(plain - exact).mean())
+
+
+class Deep(CacheTest):
+    SUN = {"type": "distant", "direction": [0.5, -0.6, -0.6], "irradiance": 3}
+
+    def assert_only_deep_is_much_shorter(self, scene):
+        shot = {"camera": camera((0, 0, 3), (0, 0, 0), fov=25), "lights": [self.SUN, {"type": "environment", "radiance": 0.3}]}
+        deep = {"light_cache": "deep", "light_cache_paths": 1 << 18}
+        image, _ = self.assert_like_plain(scene, most_rays=0.6, cached=deep, **shot)
+        self.assertEqual(image.attributes["ferry:light_cache"], "deep")
+        deep_rays, rays = (self.traced(scene, spp=1, **shot | how)[1] for how in (deep, CACHED | {"light_cache_paths": 1 << 16}))
+        self.assertLess(deep_rays, 0.8 * rays)
+
+    def test_pale_fur(self):
+        random = numpy.random.default_rng(1)
+        hairs = random.uniform((-1.2, 0, -0.1), (1.2, 0, 0.1), (4000, 1, 3)) + numpy.linspace(-1, 1, 4)[:, None] * (0, 1, 0)
+        style = '"string type" "cylinder" "float width" 0.004'
+        lines = [f'Shape "curve" {style} "point3 P" [{" ".join(map(str, hair.ravel()))}]' for hair in hairs]
+        text = 'WorldBegin Material "hair" "rgb sigma_a" [0.02 0.04 0.08] "float beta_m" 0.4\n' + "\n".join(lines)
+        self.ferry("bake", self.write("fur.pbrt", text), "-o", "fur")
+        self.assert_only_deep_is_much_shorter("fur")
+
+    def test_a_white_cloud(self):
+        self.wheel_python("usd")
+        cloud = volume(self.folder, "Cloud", [box((-1, -1, -1), (1, 1, 1))], bound("/White"))
+        text = "\n".join(["#usda 1.0", cloud, smoke("White", scattering=6, absorption=0.05, anisotropy=0.4)])
+        self.ferry("bake", self.write("cloud.usda", text), "-o", "cloud")
+        self.assert_only_deep_is_much_shorter("cloud")
 
 
 class Bits(CacheTest):

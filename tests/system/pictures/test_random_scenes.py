@@ -1,7 +1,7 @@
 """Random scenes and shots give the same bits however they are rendered.
 
 FERRY_RANDOM_SEEDS=FIRST-END chooses other seeds than the usual ones. Every other seed also makes a wide scene, and
-every third a USD stage.
+every third a USD stage. Every third case is rendered once more, with a light cache.
 """
 
 import os
@@ -16,18 +16,26 @@ from random_stages import RandomStage
 SEEDS = range(*map(int, os.environ.get("FERRY_RANDOM_SEEDS", "0-24").split("-")))
 CASES = [(RandomScene, seed, False) for seed in SEEDS] + [(RandomScene, seed, True) for seed in SEEDS[::2]]
 CASES += [(RandomStage, seed, seed % 12 == 0) for seed in SEEDS[::3]]
+CASES = [(*case, "off") for case in CASES] + [(*case, ("on", "deep")[i % 2]) for i, case in enumerate(CASES[::3])]
+
+
+def with_light_cache(shot, mode):
+    if mode == "off":
+        return shot
+    aovs = [name for name in shot["aovs"] if not name.startswith("caustics")]
+    return shot | {"light_cache": mode, "light_cache_paths": 1 << 14, "aovs": aovs}
 
 
 class RandomSceneTest(FarmTest, MadeSceneTest):
     def for_each_scene(self, check):
         """`check` gets the shot's options. The scene is in `reference.exr`, and baked in small regions in `cut`."""
-        for kind, seed, wide in CASES:
-            with self.subTest(kind.__name__, seed=seed, wide=wide):
+        for kind, seed, wide, cache in CASES:
+            with self.subTest(kind.__name__, seed=seed, wide=wide, cache=cache):
                 if kind is RandomStage:
                     self.wheel_python("usd")
                 scene = kind(seed, self.folder, wide)
                 scene.rig()
-                shot = ("--shot", self.write_shot(**scene.shot))
+                shot = ("--shot", self.write_shot(**with_light_cache(scene.shot, cache)))
                 self.ferry("render", scene.source, *shot, "--threads", 1, "--no-merged-tree", "-o", "reference.exr")
                 self.ferry("bake", scene.source, "-o", "cut", "--region-size", f"{4 << seed % 3}KB", "--threads", 2)
                 check(scene, shot)
