@@ -100,18 +100,17 @@ nlohmann::ordered_json describe_visits(std::vector<uint64_t> visits) {
 
 void write_stats(const ReferenceResult& result, const Training& training, double wall_seconds,
                  const std::string& path) {
-  nlohmann::ordered_json stats = {
-      {"paths", result.counts.paths},
-      {"rays", result.counts.rays},
-      {"merged_rays", result.counts.merged_rays},
-      {"wall_s", wall_seconds},
-      {"cpu_s", cpu_seconds_used()},
-      {"tracing_s", result.tracing_seconds},
-      {"tracing_cpu_s", result.tracing_cpu_seconds},
-      {"loading_cpu_s", result.loading_cpu_seconds},
-      {"texture_bytes", result.counts.texture_bytes},
-      {"peak_bytes", peak_resident_bytes()},
-      {"region_visits", describe_visits(result.counts.region_visits)}};
+  nlohmann::ordered_json stats = {{"paths", result.counts.paths},
+                                  {"rays", result.counts.rays},
+                                  {"merged_rays", result.counts.merged_rays},
+                                  {"wall_s", wall_seconds},
+                                  {"cpu_s", cpu_seconds_used()},
+                                  {"tracing_s", result.tracing_seconds},
+                                  {"tracing_cpu_s", result.tracing_cpu_seconds},
+                                  {"loading_cpu_s", result.loading_cpu_seconds},
+                                  {"texture_bytes", result.counts.texture_bytes},
+                                  {"peak_bytes", peak_resident_bytes()},
+                                  {"region_visits", describe_visits(result.counts.region_visits)}};
   if (const TrainedCache& cache = training.cache; cache.table) {
     stats["light_cache"] = {{"paths", cache.counts.paths},
                             {"rays", cache.counts.rays},
@@ -137,10 +136,9 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   const OutputFrame time = time_of(options.import, number);
   const std::string output = numbered(options.output, time);
   options.finishing.check(output, chosen.shot.color_space);
-  const auto load = [&](const BlobId& id) { return load_shot_blob(chosen, scene, id); };
-  const bool is_cached = uses_light_cache(chosen.shot);
-  std::optional<Frame> stage(std::in_place, scene.index(),
-                             is_cached ? training_shot(chosen.shot) : chosen.shot, load);
+  const auto core = std::make_shared<const FrameCore>(
+      scene.index(), chosen.shot,
+      [&](const BlobId& id) { return load_shot_blob(chosen, scene, id); });
   // An earlier peak is that of a bake, and a later frame's has the caches in it.
   const uint64_t peak = peak_resident_bytes();
   const uint64_t loading_peak = peak > earlier_peak && !loading_bytes ? peak : 0;
@@ -148,11 +146,9 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   const uint64_t finishing = options.finishing.least_bytes(chosen.shot.window());
   reference.require_room_for(chosen.shot, loading_peak, finishing);
   Training training;
-  if (is_cached) {
-    training = train(*stage, reference);
-    stage.emplace(scene.index(), chosen.shot, load, training.cache.table);
-  }
-  const Frame& frame = *stage;
+  if (uses_light_cache(chosen.shot))
+    training = train({core, training_shot(chosen.shot)}, reference);
+  const Frame frame(core, std::move(chosen.shot), training.cache.table);
   Viewer* viewer = options.display.viewer();
   if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
   ReferenceResult result = trace(frame, reference, viewer);
