@@ -8,7 +8,7 @@ namespace {
 
 // It draws no random number, so the other orders stay as they are.
 Shot with_light_cache(Shot shot) {
-  shot.light_cache = LightCacheMode::kOn;
+  shot.light_cache = shot.seed % 11 < 3 ? LightCacheMode::kDeep : LightCacheMode::kOn;
   if (shot.seed % 13 < 3) shot.fog.density = 0.05;
   shot.light_cache_paths = 512 << shot.seed % 17 % 4;
   shot.bounces = max(shot.bounces, 2U);
