@@ -53,8 +53,8 @@ void JobLoader::apply(const pb::JobPlan& plan) {
     for (const pb::BlobRef& blob : plan.endangered()) save(*job, blob_id(blob));
   }
   if (!plan.tracing()) {
-    if (Job* job = find(plan.job()); job != nullptr && job->common)
-      handed_on_[owner_of(job_number(plan.job()))] = std::move(*job);
+    if (const Job* job = find(plan.job()); job != nullptr && job->common)
+      handed_on_[owner_of(job_number(plan.job()))] = *job;
     return forget_job(plan.job());
   }
   if (find(plan.job()) != nullptr) return;
