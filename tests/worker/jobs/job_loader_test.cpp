@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/stages.h"
 #include "shading/shot/shot_json.h"
 #include "simulator/toy_scene.h"
 #include "support/noise.h"
@@ -70,6 +71,24 @@ TEST_F(JobLoaderTest, ADraftDoesNotWaitForTheImageOfAJobAheadOfIt) {
 
   stored(image);
   EXPECT_TRUE(farm_.run_until([&] { return loader_.ready(1) != nullptr; }));
+}
+
+TEST_F(JobLoaderTest, AFrameTakesOverItsPilotsLightsAndThePilotIsForgotten) {
+  const pb::JobPlan frame = plan_for(1);
+  pb::JobPlan pilot = frame;
+  pilot.set_job(JobId{pilot_number(1)} << 32);
+  pilot.set_pilot_width(16);
+  pilot.set_pilot_height(9);
+  start({pilot});
+  ASSERT_TRUE(farm_.run_until([&] { return loader_.ready(pilot_number(1)) != nullptr; }));
+  const std::shared_ptr<const Frame> small = loader_.ready(pilot_number(1))->frame;
+
+  pilot.set_tracing(false);
+  start({pilot, frame});
+  ASSERT_TRUE(farm_.run_until([&] { return loader_.ready(1) != nullptr; }));
+  EXPECT_EQ(&loader_.ready(1)->frame->lights, &small->lights);
+  EXPECT_EQ(loader_.ready(1)->frame->shot.width, Shot{}.width);
+  EXPECT_EQ(loader_.planned(), std::vector{frame.job()});
 }
 
 TEST_F(JobLoaderTest, JobsThatShareAnImageFetchItOnceAndOnlyTheIndexGoesToDisk) {
