@@ -98,6 +98,7 @@ struct Scenario {
   bool relights = false;
   bool has_pilots = false;
   bool has_sequences = false;
+  bool has_light_caches = false;
   bool is_tight = false;    // Every artist uses the grove, which nearly fills the farm.
   bool has_rivals = false;  // The artists use two scenes, which do not fit in memory together.
   bool bakes = false;       // Every other artist has the farm bake a source.
@@ -152,6 +153,9 @@ struct Variation {
   // For sequences: a lighter sends one, whose outputs are at times full or away
   // (journal/sequences.md).
   bool sequences = false;
+  // For the training and the fold: every frame has a light cache
+  // (journal/light-cache-on-the-farm.md).
+  bool caches = false;
 };
 
 }  // namespace ferry::simulator

@@ -37,7 +37,7 @@ struct Judge {
 };
 
 bool has_group(const LightLabel& label, const Frame& frame) {
-  return label.group < frame.film.groups().names().size();
+  return label.group < frame.core->groups.names().size();
 }
 
 bool is_within_depth(const PathRay& path, const Frame& frame) {
@@ -150,6 +150,7 @@ struct PathRecord {
     part.if_set(path.retrace.label.within);
     describe_solids<1, 3>(part);
     describe_solids<3, SolidStack::kCapacity>(part);
+    part.when(path.is_past_cut);
 
     part.check_whole("a ray has crossed too many panes", [&] {
       return path.crossings <= kMostCrossings &&

@@ -5,6 +5,7 @@
 #include "shading/lights/light_groups.h"
 #include "shading/lights/link_sets.h"
 #include "shading/paths/path_automaton.h"
+#include "shading/shot/light_cache_shot.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_reader.h"
@@ -299,6 +300,7 @@ void check_layers(const Shot& shot, const std::string& source) {
   if (const size_t most = LightGroups::most_in(shot); groups.names().size() > most)
     (place / "lights").fail("there may be at most {} groups beside the default", most - 1);
   (place / "aovs").blame([&] { return PathAutomaton(path_layers_of(shot.aovs, groups.names())); });
+  (place / "aovs").blame([&] { check_layers_for_light_cache(shot); });
 }
 
 }  // namespace ferry
