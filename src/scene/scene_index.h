@@ -77,6 +77,7 @@ class SceneIndex {
 
   const BlobId& id() const { return id_; }
   ByteView blob() const { return blob_; }
+  const Sections& sections() const { return stored_; }
   Vec3d origin() const { return stored_.origin; }
   const AnchorGrid& grid() const { return stored_.grid; }
   const Box& bounds() const { return stored_.bounds; }  // In scene space; empty if the scene is.

@@ -87,7 +87,7 @@ void RegionHeatMap::begin(const SceneIndex& index, pb::RegionAtlas places, const
     places.add_copies(static_cast<uint32_t>(scene.sound_holders(region).size()));
   places.mutable_stored()->Resize(places.x_size(), scene.is_stored());
   if (!scene.is_stored() && context_.store.is_listed()) mark_stored(index, context_.store, places);
-  surveys_[id] = {.atlas = std::move(places), .unasked = membership_.up(), .waiting = {reply}};
+  surveys_[id] = {.atlas = std::move(places), .host = scene.host().id(), .unasked = membership_.up(), .waiting = {reply}};
   advance(id);
 }
 
@@ -97,7 +97,7 @@ void RegionHeatMap::advance(const std::string& id) {
   for (; !survey.unasked.empty() && survey.calls < kMaxCalls; survey.unasked.pop_back()) {
     ++survey.calls;
     pb::Request request;
-    request.mutable_survey_regions()->set_scene(id);
+    request.mutable_survey_regions()->set_scene(survey.host);
     context_.endpoint.call(membership_[survey.unasked.back()].record.address(), std::move(request),
                            kSurveyTimeout,
                            lifetime_.guard([this, id, &survey](const pb::Response& response) {

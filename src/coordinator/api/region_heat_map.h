@@ -17,6 +17,7 @@ class RegionHeatMap {
  private:
   struct Survey {
     pb::RegionAtlas atlas;
+    std::string host;  // The scene that the workers trace in this one's place.
     std::vector<WorkerNumber> unasked;
     size_t calls = 0;
     std::vector<Reply> waiting;  // Empty once the survey is complete.

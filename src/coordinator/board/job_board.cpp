@@ -308,7 +308,7 @@ void JobBoard::review() {
     if (job->image().returns_to_the_workers(job->needs_tracing())) list_.add(job->id());
     if (job->needs_tracing() && job->is_of_this_version() && !job->room().yields_its_scene &&
         (job->has_ended() || !job->record().paused()))
-      library_.scenes().at(job->record().scene()).demand();
+      job->host().demand();
   }
   scheduler_.review(open_.jobs());
   review_in_turn(true, kTracedTilesPerTick, traced_cursor_);

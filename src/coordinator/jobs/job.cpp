@@ -44,10 +44,9 @@ Shot recorded_shot(const pb::JobRecord& record) {
 
 Job::Job(LeaderContext& context, const Membership& membership, const BlobDirectory& directory,
          const HeldScene& scene, const pb::JobRecord& record, const pb::CountsRecord& counts)
-    : RecordedJob(context, record, counts, [this] { waiting_for_ = kNotYetPlaced; }),
+    : RecordedJob(context, scene, record, counts, [this] { waiting_for_ = kNotYetPlaced; }),
       membership_(membership),
       directory_(directory),
-      scene_(scene),
       blobs_(context.holds.hold_shot(held_by(record, context.store), record.transient())) {
   if (has_ended()) return;
   // Fill in the record's summary, which a new record lacks.

@@ -37,7 +37,6 @@ class Job : public RecordedJob {
 
   const KeptImage& image() const { return image_; }
   KeptImage& image() { return image_; }
-  const HeldScene& scene() const { return scene_; }
   const Stage& frame() const { return *frame_; }
   // The stage that is being traced, or else the frame.
   const Stage& stage() const { return is_piloting() ? pilot_->stage() : *frame_; }
@@ -141,7 +140,6 @@ class Job : public RecordedJob {
 
   const Membership& membership_;
   const BlobDirectory& directory_;
-  const HeldScene& scene_;
   const BlobHold blobs_;
   std::string shot_text_;   // The full shot, until a tile has a state or the job has to wait.
   std::string unreadable_;  // Why this version cannot read its record, if it cannot.

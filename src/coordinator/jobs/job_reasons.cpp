@@ -16,12 +16,12 @@ bool Job::lacks_a_blob() const {
 
 bool Job::is_paused() const {
   if (awaits_the_store()) return record().paused();
-  return !has_ended() && (record().paused() || !is_of_this_version() || scene_.is_missing_blobs() ||
-                          lacks_a_blob() || (scene_.is_whole() && membership_.writable().empty()));
+  return !has_ended() && (record().paused() || !is_of_this_version() || host().is_missing_blobs() ||
+                          lacks_a_blob() || (host().is_whole() && membership_.writable().empty()));
 }
 
 bool Job::awaits_a_client() const {
-  return (scene_.is_readable() && scene_.is_missing_blobs()) || lacks_a_blob();
+  return (host().is_readable() && host().is_missing_blobs()) || lacks_a_blob();
 }
 
 bool Job::is_of_this_version() const {
@@ -33,7 +33,7 @@ bool Job::needs_restart() const {
   if (is_ending() || record().kernel() == context_.farm.kernel() || !is_readable()) return false;
   const bool may_have_its_image =
       has_all_samples(record()) && !image_.has_lost_tiles_for_good(kRecoveryTime);
-  return !may_have_its_image && scene_.knows_its_blobs() && scene_.is_readable();
+  return !may_have_its_image && scene().knows_its_blobs() && scene().is_readable();
 }
 
 bool Job::is_held_up_by_the_store() const {
@@ -55,25 +55,25 @@ std::string Job::obstacle() const {
   if (!is_of_this_version()) {
     if (!has_ended()) {
       return "it was begun by another version of Ferry, and no image may mix two; " +
-             (scene_.is_readable()
+             (host().is_readable()
                   ? "it starts again as a new job once a worker of this version has its scene"
-                  : scene_.describe_loss() + ", and submit the job again");
+                  : host().describe_loss() + ", and submit the job again");
     }
     return "it has lost tiles that only the version of Ferry that rendered it could trace again; "
            "it waits for the workers that are down, until they are back or forgotten";
   }
   if (record().paused() && !has_ended()) {
-    if (scene_.is_readable() && scene_.is_missing_blobs()) {
+    if (host().is_readable() && host().is_missing_blobs()) {
       return fmt::format("{}, but only after `ferry resume {}`, since it was paused by request",
-                         scene_.describe_loss(), record().number());
+                         host().describe_loss(), record().number());
     }
     return fmt::format("it was paused by request; `ferry resume {}` lets it go on",
                        record().number());
   }
-  if (scene_.is_missing_blobs() && lacks_a_blob())
-    return fmt::format("{}. Besides, {}", scene_.describe_loss(), loss_.why);
-  if (!scene_.is_whole())
-    return scene_.is_missing_blobs() ? scene_.describe_loss() : scene_.describe_wait();
+  if (host().is_missing_blobs() && lacks_a_blob())
+    return fmt::format("{}. Besides, {}", host().describe_loss(), loss_.why);
+  if (!host().is_whole())
+    return host().is_missing_blobs() ? host().describe_loss() : host().describe_wait();
   if (membership_.writable().empty()) return "no worker is up that can write to its disk";
   if (lacks_a_blob()) return loss_.why;
   if (stalls_.is_resting()) return stalls_.reason();
@@ -108,7 +108,7 @@ std::string Job::reason() const {
   if (context_.store.is_failing || (!trouble.empty() && stalls_.is_stalled()))
     return "it may be waiting for texture pages from the store, which is in trouble: " + trouble;
   const std::string stall = stalls_.reason();
-  const std::string shortage = scene_.shortage();
+  const std::string shortage = host().shortage();
   return stall + (stall.empty() || shortage.empty() ? "" : "; ") + shortage;
 }
 
@@ -129,7 +129,7 @@ pb::JobInfo Job::info(bool in_detail) const {
     default:
       info.set_state(is_paused() ? pb::JobInfo::PAUSED
                      : is_tracing() || awaits_the_store() ||
-                             (!scene_.is_whole() && film().is_started())
+                             (!host().is_whole() && film().is_started())
                          ? pb::JobInfo::RUNNING
                          : pb::JobInfo::QUEUED);
   }
@@ -139,11 +139,11 @@ pb::JobInfo Job::info(bool in_detail) const {
   info.set_artist(record().artist());
   info.set_priority(record().priority());
   info.set_scene(record().scene());
-  info.set_scene_name(record().scene_name().empty() ? scene_.record().name()
+  info.set_scene_name(record().scene_name().empty() ? scene().record().name()
                                                     : record().scene_name());
   info.set_submitted_as(record().scene_name());
   info.set_source(record().source());
-  const std::string allowed = allowed_in(scene_.record().allowed(), record().lacks_motion());
+  const std::string allowed = allowed_in(scene().record().allowed(), record().lacks_motion());
   if (!allowed.empty()) info.set_allowed(allowed);
   info.set_samples(record().samples());
   info.set_least_samples(record().least_samples());
@@ -171,7 +171,7 @@ pb::JobInfo Job::info(bool in_detail) const {
   if (!in_detail) return info;
 
   info.set_bare_shot(record().bare_shot());
-  *info.mutable_index() = scene_.record().index();
+  *info.mutable_index() = scene().record().index();
   *info.mutable_shot() = record().shot();
   *info.mutable_images() = record().images();
   info.set_kernel(record().kernel());
@@ -183,8 +183,8 @@ pb::JobInfo Job::info(bool in_detail) const {
     info.set_reason(fmt::format("{} tiles have lost both their copies{}", info.lost_tiles_size(),
                                 needs_tracing() ? ", and are being traced again" : ""));
   }
-  if (needs_tracing() && scene_.is_missing_blobs() && scene_.is_readable())
-    info.mutable_lost_regions()->Add(scene_.lost_regions().begin(), scene_.lost_regions().end());
+  if (needs_tracing() && host().is_missing_blobs() && host().is_readable())
+    info.mutable_lost_regions()->Add(host().lost_regions().begin(), host().lost_regions().end());
   accounts_.add_counters(info);
   return info;
 }
@@ -220,7 +220,7 @@ pb::JobInfo Job::pilot_info() const {
 }
 
 pb::Explanation Job::explain() const {
-  return accounts_.explain(intended(), shot().window().area() * shot().samples, scene_);
+  return accounts_.explain(intended(), shot().window().area() * shot().samples, host());
 }
 
 }  // namespace ferry

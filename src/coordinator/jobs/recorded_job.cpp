@@ -4,9 +4,11 @@
 
 namespace ferry {
 
-RecordedJob::RecordedJob(LeaderContext& context, const pb::JobRecord& record,
-                         pb::CountsRecord counts, std::function<void()> on_resume)
+RecordedJob::RecordedJob(LeaderContext& context, const HeldScene& scene,
+                         const pb::JobRecord& record, pb::CountsRecord counts,
+                         std::function<void()> on_resume)
     : context_(context),
+      scene_(scene),
       on_resume_(std::move(on_resume)),
       record_(record),
       intended_(record),

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/common/context.h"
+#include "coordinator/scenes/held_scene.h"
 
 namespace ferry {
 
@@ -25,6 +26,9 @@ class RecordedJob {
   JobId id() const { return record_.id(); }
   uint32_t place() const { return place_of(record_); }
   const pb::JobRecord& record() const { return record_; }
+  // The scene that it was submitted on, and the one that it is traced on (scenes/hosts.h).
+  const HeldScene& scene() const { return scene_; }
+  HeldScene& host() const { return scene_.host(); }
   // With the changes that have yet to commit.
   const pb::JobRecord& intended() const { return intended_; }
   // Throws BadInput unless the counts are of that many tiles.
@@ -50,8 +54,8 @@ class RecordedJob {
 
  protected:
   // `on_resume` is called when the end of a pause has committed.
-  RecordedJob(LeaderContext& context, const pb::JobRecord& record, pb::CountsRecord counts,
-              std::function<void()> on_resume);
+  RecordedJob(LeaderContext& context, const HeldScene& scene, const pb::JobRecord& record,
+              pb::CountsRecord counts, std::function<void()> on_resume);
 
   // A change that is made here reaches etcd with the next write.
   pb::JobRecord& intend() { return intended_; }
@@ -68,6 +72,7 @@ class RecordedJob {
  private:
   std::function<void()> add_record_to(Election::Writes& writes);
 
+  const HeldScene& scene_;
   const std::function<void()> on_resume_;
   pb::JobRecord record_;
   pb::JobRecord intended_;

@@ -17,7 +17,7 @@ Stage::Stage(LeaderContext& context, const Membership& membership, const Recorde
       job_(job),
       id_(id),
       shot_(std::move(shot)),
-      view_(job.record().scene() + view_of(shot_)),
+      view_(job.host().id() + view_of(shot_)),
       film_(membership, film_tiles(shot_.window()), shot_.samples, std::move(counts)) {
   film_.set_over(job.has_ended());
   if (!job.has_ended()) revision_ = context.plan.stamp_urgent();
@@ -119,7 +119,8 @@ void Stage::publish(const Stage* refined, bool is_urgent, bool has_all_reports) 
 
 void Stage::add_to_plan(WorkerNumber worker, uint64_t since, const std::string& shot_text,
                         pb::Plan& whole) const {
-  if (max(revision_, film_.revision_for(worker)) <= since) return;
+  const uint64_t revision = max(revision_, is_traced_ ? job_.scene().host_revision() : 0);
+  if (max(revision, film_.revision_for(worker)) <= since) return;
   const pb::JobRecord& record = job_.record();
   pb::JobPlan& plan = *whole.add_jobs();
   plan.set_job(id_);
@@ -127,9 +128,9 @@ void Stage::add_to_plan(WorkerNumber worker, uint64_t since, const std::string& 
     plan.set_pilot_width(shot_.width);
     plan.set_pilot_height(shot_.height);
   }
-  plan.set_scene(record.scene());
+  plan.set_scene(job_.host().id());
   *plan.mutable_shot() = record.shot();
-  if (revision_ > since) {
+  if (revision > since) {
     plan.set_shot_text(shot_text);
     plan.set_artist(record.artist());
   }

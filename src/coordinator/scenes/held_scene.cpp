@@ -297,6 +297,12 @@ void HeldScene::set_traced(bool traced) {
   servers_revision_ = context_.plan.stamp_urgent();
 }
 
+void HeldScene::set_host(HeldScene& host) {
+  if (host_ == &host) return;
+  host_ = &host;
+  host_revision_ = context_.plan.stamp_urgent();
+}
+
 void HeldScene::hold_blobs(const SceneIndex& index) {
   record_.set_blobs(index.regions().size() + index.assets().size());
   if (footprint_) return;

@@ -45,6 +45,10 @@ class HeldScene {
   // Gives the index and images to the workers that have room. Returns how many it looked at.
   size_t review_common_blobs(const BlobDirectory& directory);
   bool is_traced() const { return traced_; }
+  // The scene on which its jobs are traced (hosts.h), and the plan's revision when that was chosen.
+  HeldScene& host() const { return *host_; }
+  uint64_t host_revision() const { return host_revision_; }
+  void set_host(HeldScene& host);
 
   // Replaces holders that are down without the usual wait, because a client is here with the blobs.
   // Returns false if some region has nowhere to be copied to.
@@ -103,6 +107,7 @@ class HeldScene {
   uint64_t first_revision() const { return first_revision_; }
 
   const pb::SceneRecord& record() const { return record_; }
+  const std::string& id() const { return record_.index().id(); }
   const Placement& placement() const { return copies_.placement(); }
   const Holders& holders(uint32_t region) const { return copies_.placement()[region]; }
   // Returns the region's holders that are up and have all its blobs.
@@ -208,6 +213,8 @@ class HeldScene {
   size_t searched_ = 0;  // How many of the lost regions the present search has looked for.
   bool traced_ = false;
   bool is_readable_ = true;
+  HeldScene* host_ = this;
+  uint64_t host_revision_ = 0;
 
   BlobHold blobs_;
   BlobHold unread_blobs_;

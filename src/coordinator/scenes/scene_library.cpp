@@ -4,6 +4,7 @@
 
 #include "base/formats.h"
 #include "base/utf8.h"
+#include "coordinator/scenes/hosts.h"
 #include "coordinator/scenes/push_plan.h"
 
 namespace ferry {
@@ -62,6 +63,7 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
       context.election.write({{key, std::nullopt}}, [] {});
     }
   }
+  choose_hosts(scenes_);
 }
 
 std::optional<std::string> SceneLibrary::id_named(const std::string& text) const {
@@ -122,6 +124,7 @@ void SceneLibrary::review() {
     if (work < kRegionsPerTick) work += scene.find_lost_regions(directory_);
     if (work < kRegionsPerTick) work += scene.review_common_blobs(directory_);
   }
+  choose_hosts(scenes_);
   size_t blobs = 0;
   for (auto& [id, scene] : scenes_) {
     if (blobs < 2 * kMaxIdsPerCall) blobs += scene.review_store(directory_);
@@ -225,21 +228,24 @@ void SceneLibrary::drop_unwanted() {
   const bool is_unsure =
       membership_.up().empty() && !membership_.known().empty() && !context_.holds.gives_up_strays();
   const bool is_a_crowd = load().is_a_crowd(context_.options);
-  std::erase_if(scenes_, [&](const auto& entry) {
-    const auto& [id, scene] = entry;
+  std::set<std::string> leaving;
+  for (const auto& [id, scene] : scenes_) {
     // Wait for its index to be read, or its blobs would be left behind as strays.
     const bool is_being_read =
         !scene.knows_its_blobs() && scene.has_its_index() && now - scene.last_use() < kReadingTime;
-    if (scene.is_pinned() || is_being_read || !is_unwanted(scene, is_a_crowd)) return false;
-    if (is_unsure && now - scene.unused_since() < 2 * context_.options.keep_unused) return false;
+    if (scene.is_pinned() || scene.is_traced() || is_being_read || !is_unwanted(scene, is_a_crowd))
+      continue;
+    if (is_unsure && now - scene.unused_since() < 2 * context_.options.keep_unused) continue;
     context_.runtime.info("scene {} ({}) leaves the farm", LogField("scene", scene.record().name()),
                           id);
     context_.history.write({{HeldScene::kPrefix + id, std::nullopt},
                             {HeldScene::kStandingPrefix + id, std::nullopt},
                             {HeldScene::kFilterPrefix + id, std::nullopt}});
     catalog_revision_ = context_.plan.stamp_urgent();
-    return true;
-  });
+    leaving.insert(id);
+  }
+  choose_hosts(scenes_, leaving);
+  for (const std::string& id : leaving) scenes_.erase(id);
 }
 
 void SceneLibrary::remove(HeldScene& scene, const std::string& name, uint64_t change_key,

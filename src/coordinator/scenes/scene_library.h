@@ -10,8 +10,6 @@
 
 namespace ferry {
 
-struct NewBytes;
-
 // Holds the farm's scenes and their names, and answers pushes of new scenes. A push is stateless:
 // each request is answered from what the workers have at that moment, so any client can resume it
 // with any leader.
@@ -92,6 +90,8 @@ class SceneLibrary {
     std::shared_ptr<const SceneIndex> last_version;  // The scene that has the name now, if any.
     std::shared_ptr<const BlobLocations> locations;
   };
+  // What a new scene's record needs, and takes too long for the loop.
+  struct Newcomer;
 
   bool is_settled(const Push& push) const;
   void load_last_version(const Push& push);
@@ -106,7 +106,7 @@ class SceneLibrary {
   void check_room_for(const pb::SceneRecord& record, uint64_t on_one_disk,
                       const std::string& artist);
   void check_room_for_name_of(const Push& push) const;
-  void add(const Push& push, const Placement& placement, const NewBytes& new_bytes);
+  void add(const Push& push, const Placement& placement, const Newcomer& newcomer);
   std::string name_of(const HeldScene& scene) const;
   bool takes_its_name(const Push& push) const;
   std::string give_name(const Push& push, Election::Writes& writes);

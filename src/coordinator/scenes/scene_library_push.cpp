@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/scenes/hosts.h"
 #include "coordinator/scenes/push_plan.h"
 #include "coordinator/scenes/scene_library.h"
+#include "scene/body_id.h"
 
 namespace ferry {
 namespace {
@@ -17,6 +19,11 @@ bool needs_no_upload(const HeldScene& scene) {
 }
 
 }  // namespace
+
+struct SceneLibrary::Newcomer {
+  NewBytes new_bytes;
+  BlobId body;
+};
 
 // Answers a push that has been made already, or that is late. Every step of a push begins with it.
 bool SceneLibrary::is_settled(const Push& push) const {
@@ -104,15 +111,15 @@ void SceneLibrary::place(const Push& push) {
   Placement earlier;
   if (push.last_version && scenes_.contains(push.last_version->id().hex()))
     earlier = scenes_.at(push.last_version->id().hex()).placement();
-  const auto new_bytes = std::make_shared<NewBytes>();
-  const auto choose = [this, push, new_bytes](const Result<PlacementChoice>& choice) {
+  const auto newcomer = std::make_shared<Newcomer>();
+  const auto choose = [this, push, newcomer](const Result<PlacementChoice>& choice) {
     if (!choice.value) throw BadInput("{}", choice.error);
     if (choice.value->is_stale(membership_)) return place(push);
     if (is_settled(push)) return;
     if (const std::string id = push.index->id().hex(); !scenes_.contains(id)) {
       if (choice.value->lacks_disk(membership_))
         context_.disks.confirm_shortage(id, membership_.writable());
-      add(push, choice.value->best_that_fits(membership_), *new_bytes);
+      add(push, choice.value->best_that_fits(membership_), *newcomer);
     }
     list_needs(push);
   };
@@ -120,8 +127,8 @@ void SceneLibrary::place(const Push& push) {
       Runtime::Pool::kDisk,
       [index = push.index, last_version = push.last_version, locations = push.locations,
        fresh = place_regions(*push.index, membership_), earlier = std::move(earlier),
-       workers = WorkerSnapshot(membership_), new_bytes] {
-        *new_bytes = bytes_new_to_the_farm(*index, *locations);
+       workers = WorkerSnapshot(membership_), newcomer] {
+        *newcomer = {bytes_new_to_the_farm(*index, *locations), body_id(*index)};
         return PlacementChoice(*index, fresh, holders_by_blob(last_version.get(), earlier), workers,
                                *locations);
       },
@@ -249,12 +256,15 @@ void SceneLibrary::check_room_for_name_of(const Push& push) const {
   check_room_for_name(names_.all().size(), own, push.artist);
 }
 
-void SceneLibrary::add(const Push& push, const Placement& placement, const NewBytes& new_bytes) {
+void SceneLibrary::add(const Push& push, const Placement& placement, const Newcomer& newcomer) {
   const SceneIndex& index = *push.index;
+  const NewBytes& new_bytes = newcomer.new_bytes;
   pb::SceneRecord record;
   record.set_format(kRecordFormat);
   *record.mutable_index() = blob_ref(index.id(), index.blob().size());
   record.set_name(push.request.name());
+  record.set_body(newcomer.body.hex());
+  record.set_pushed_at(context_.farm.scenes_version());
   record.set_used_until(context_.clock.read());
   record.set_used_at(context_.runtime.unix_seconds());
   for (const SceneIndex::AssetRecord& asset : index.assets()) {
@@ -280,6 +290,7 @@ void SceneLibrary::add(const Push& push, const Placement& placement, const NewBy
   scenes_.try_emplace(index.id().hex(), context_, membership_, std::move(record),
                       catalog_revision_);
   if (new_bytes.needs_the_store) scenes_.at(index.id().hex()).spare_textures();
+  choose_hosts(scenes_);
   context_.memory.scenes = load().memory;
 }
 

@@ -12,7 +12,7 @@ constexpr uint64_t kSlackForTiles = 2;
 bool is_paused_by_request(const Job& job) { return job.record().paused() && !job.has_ended(); }
 
 bool awaits_the_shelf(const Job& job) {
-  return !job.scene().is_whole() && job.scene().can_be_fetched() && job.is_of_this_version() &&
+  return !job.host().is_whole() && job.host().can_be_fetched() && job.is_of_this_version() &&
          !is_paused_by_request(job);
 }
 
@@ -165,7 +165,7 @@ const Demand* JobRoom::serve_the_first(std::vector<Demand>& demands) const {
   disks.set_aside_for_the_first(holder != nullptr ? copies * holder->bytes.most : 0,
                                 membership_.writable(), membership_.spread_of_jobs());
   if (first != nullptr) {
-    disks.awaited.scene = first->job->record().scene();
+    disks.awaited.scene = first->job->host().id();
     if (!first->room.lack.empty()) disks.note_starving();
   }
   const bool starves = first != nullptr && first->room.share == 0 && disks.is_starving();

@@ -129,7 +129,7 @@ void Scheduler::charge(const std::map<uint32_t, Job*>& jobs) {
                 [&](const auto& entry) { return !library_.scenes().contains(entry.first); });
   for (const auto& [number, job] : jobs) {
     const Effort effort = job->accounts().take_unpaid_effort();
-    effort_by_scene_[job->record().scene()] += effort;
+    effort_by_scene_[job->host().id()] += effort;
     const double work = effort.thread_seconds / all_threads;
     if (work > 0) fair_share_.charge(job->record().artist(), work);
     all_work += work;
@@ -156,7 +156,7 @@ std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting) const {
 }
 
 double Scheduler::cost_of_a_path(const Job& job, double threads) const {
-  const auto scene = effort_by_scene_.find(job.record().scene());
+  const auto scene = effort_by_scene_.find(job.host().id());
   const Effort effort = scene != effort_by_scene_.end() ? scene->second : Effort{};
   return seconds_a_path(job.accounts().effort(),
                         seconds_a_path(effort, kUsualSecondsAPath, threads), threads);
@@ -189,7 +189,7 @@ Scheduler::Waits Scheduler::waits_for_memory() {
       })].budget();
   const auto small_job_paths = static_cast<uint64_t>(kSmallJobPathsPerThread * threads());
   for (const Job* job : line_) {
-    HeldScene& held = library_.scenes().at(job->record().scene());
+    HeldScene& held = job->host();
     const pb::SceneRecord& scene = held.record();
     const double fullness = held.fullness();
     const double replicas = fullness - held.bare_fullness().value_or(fullness);
@@ -254,7 +254,7 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
     const uint32_t stage = job_number(job.stage().id());
     lineup.push_back(stage);
     if (places_[place].is_brief || is_a_pilot(stage)) brief.push_back(stage);
-    size_t& first = first_places.try_emplace(job.record().scene(), place).first->second;
+    size_t& first = first_places.try_emplace(job.host().id(), place).first->second;
     if (places_[first].is_brief && !places_[place].is_brief) first = place;
   }
   for (auto& [id, scene] : library_.scenes()) {

@@ -47,7 +47,9 @@ void JobLoader::apply(const pb::JobPlan& plan) {
     for (const pb::BlobRef& blob : plan.endangered()) save(*job, blob_id(blob));
   }
   if (!plan.tracing()) return forget_job(plan.job());
-  if (find(plan.job()) != nullptr) return;
+  // The leader may move a job to another scene with the same body, and it is then loaded anew.
+  if (const Job* job = find(plan.job()); job != nullptr && job->plan.scene() == plan.scene())
+    return;
   // A malformed id is refused here, since a later review would have nobody to throw to.
   for (const pb::BlobRef& blob : blobs_of(plan)) blob_id(blob);
   Job& job = jobs_[job_number(plan.job())] = {plan, {plan.job()}};
