@@ -3,7 +3,7 @@
 **Topic:** Importing and baking. **Question:** How is a stage divided, so that an edit need not read all of it? **Answer:** Into payloads and runs of siblings, each with its findings and a key. **Key number:** A light's edit changes 1 key of 703
 
 **Decision.** The translator walks a stage's world only by units. A unit gives records and one mergeable value, its findings, from which its key is made.
-**Date:** 2027-01-10. **Status:** in use. Nothing is cached yet, so the keys are made only on request.
+**Date:** 2027-01-10. **Status:** in use. [Memos](usd-memos.md) have since changed how a key is made and what it covers, and that page is the current one.
 
 Paths on this page are under `src/import/usd/translator/`.
 

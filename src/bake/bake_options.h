@@ -11,7 +11,7 @@ struct BakeOptions {
   uint64_t memory = 2 * kGigabyte;  // For the whole process, the importer included.
   uint64_t region_size = 0;         // Zero: default_region_size of the scene's geometry.
   uint64_t already_held = 0;        // The part of `memory` that the process had before the bake.
-  // These two are for a bake on a farm.
+  // These three are for a bake on a farm.
   uint64_t kept_source =
       0;  // The part of `memory` that keeps meshes, so as to read them only once.
   // This lets readers share a push with no shared file system. It is off because they then know
@@ -19,6 +19,7 @@ struct BakeOptions {
   // share falls to another machine. Turn it on if the readers have copies. See
   // journal/many-readers.md and journal/bugs/copies-misses-edit.md.
   bool reads_copies = false;  // Whether each reader has its own copy of the files.
+  bool lends_cache = true;    // To the importer: see SceneSink::cache.
 
   // Returns the part of a file's stamp that is the same for all readers.
   uint64_t common(const Stamp& stamp) const { return reads_copies ? stamp.of_copies : stamp.exact; }

@@ -36,8 +36,11 @@ class Inventory {
   void add(std::span<const MovingInstance> instances);
   // As the source gave it. It is shown settled as well.
   void add(const UnplacedInstance& instance);
-  // Counts triangles that another process read. None of them may emit.
-  void count(uint64_t triangles) { triangles_ += triangles; }
+  // Counts triangles that another process read. None of them may emit or drift.
+  void count(uint64_t triangles, const Box& bounds) {
+    triangles_ += triangles;
+    if (survey_.drifts()) opening_bounds_.add(bounds);
+  }
 
   // It has no regions and no shots, and its only assets are the shots' images.
   SceneDescription finish();

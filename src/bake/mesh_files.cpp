@@ -54,12 +54,12 @@ void FileTranslation::note(Vec3d translation) {
 }
 
 void for_each_file(std::span<const uint64_t> sizes, uint64_t memory,
-                   const std::function<void(size_t, uint64_t)>& work) {
+                   const std::function<void(size_t, uint64_t)>& work, uint64_t need) {
   std::vector<size_t> order(sizes.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](size_t index) { return ~sizes[index]; });
   const size_t most_lanes = min<size_t>(sizes.size(), tbb::this_task_arena::max_concurrency());
-  const size_t lanes = max<size_t>(1, min(memory / kFileMemory, most_lanes));
+  const size_t lanes = max<size_t>(1, min(memory / max(kFileMemory, need), most_lanes));
   for_each_index(order.size(), lanes, [&](size_t turn) { work(order[turn], memory / lanes); });
   release_free_memory();
 }

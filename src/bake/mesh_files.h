@@ -17,9 +17,10 @@ void read_meshes(const MeshSource& source, uint64_t memory, const std::filesyste
                  const TakeMesh& take);
 
 // Calls `work(index, its_memory)` for files of the given sizes, the largest first, on as many
-// threads as `memory` has room for.
+// threads as `memory` has room for, if each needs no more than `need`.
 void for_each_file(std::span<const uint64_t> sizes, uint64_t memory,
-                   const std::function<void(size_t index, uint64_t its_memory)>& work);
+                   const std::function<void(size_t index, uint64_t its_memory)>& work,
+                   uint64_t need = 0);
 
 // The translation with which the meshes of one file come. It is safe from many threads.
 class FileTranslation {

@@ -3,8 +3,18 @@
 #include <filesystem>
 
 #include "bake/source.h"
+#include "base/error.h"
 
 namespace ferry {
+
+class Readers;
+
+// The scratch folder cannot hold the meshes that an importer has deferred. It would not need to if
+// the sink had no `cache`.
+class NoScratchRoom : public Failure {
+ public:
+  using Failure::Failure;
+};
 
 // Receives a scene from an importer. Calls may come from many threads and in any order, and the
 // baked scene does not depend on that order. A call throws an Error if its data is bad (an index
@@ -40,6 +50,10 @@ class SceneSink {
   // Says that the importer has added so much to the tables that it keeps until it ends. Throws
   // BadInput if those and the sink's own no longer fit.
   virtual void count_table(uint64_t /*bytes*/, const std::string& /*place*/) {}
+
+  // Where the importer may keep what would spare a later reading some work, or else null. It lasts
+  // as long as the sources that the sink is offered.
+  virtual Readers* cache() const { return nullptr; }
 
   // What the importer itself may keep resident, over all its threads, and where it may spill.
   virtual uint64_t importer_memory() const = 0;

@@ -129,19 +129,25 @@ struct ImageSource {
 
 class SceneSink;
 
-// The meshes of one file, which a sink may read later, or never if it knows them by their stamp.
+// The meshes of one file, or of some of a stage's prims, which a sink may read later, or never if
+// it knows them by their stamp.
 struct MeshSource {
-  Stamp stamp;         // It covers all that `pour` gives, but for the material and the placing.
+  Stamp stamp;         // It covers all that `pour` gives, but for the materials and the placing.
   uint64_t bytes = 0;  // Of the file, for sharing out the work.
-  std::shared_ptr<const Material> material;
-  // If the file has an origin of its own, that changes the translation with which its meshes come.
-  // So only reading it tells where they are.
+  std::vector<std::shared_ptr<const Material>> materials;
+  // A mesh's own origin changes the translation with which it comes, so only reading it tells where
+  // it is. Unless the sink has a `cache`, all of them come with one translation.
   Transform transform;
   AssetKey prototype = 0;
   std::string place;  // For messages.
-  // Calls `add_mesh` with the above, the same each time, and nothing else. No mesh is animated. It
+  // Calls `add_mesh` with the above, the same each time, and nothing else. No mesh drifts. It
   // may outlive the importer, and may be called many times, on any thread.
   std::function<void(SceneSink&)> pour;
+  // The rest are only for a sink that has a `cache`.
+  bool is_animated = false;  // As every one of its meshes is.
+  uint64_t memory = 0;       // The least that `pour` needs.
+  // The sink calls it before each `pour`, and for all the sources of one pass before it pours any.
+  std::function<void()> announce = [] {};
 };
 
 }  // namespace ferry

@@ -227,7 +227,7 @@ void Survey::add_instance(const UnplacedInstance& instance) {
   sampled_instances_.emplace(rank, instance);
 }
 
-Bytes Survey::summary(Vec3d translation) const {
+Bytes Survey::summary(std::span<const Vec3d> translations) const {
   std::vector<AssetKey> used;
   for (const BakedMaterial& material : materials.all()) {
     for (const TextureBinding& binding : material.all_bindings()) used.push_back(binding.texture);
@@ -244,8 +244,9 @@ Bytes Survey::summary(Vec3d translation) const {
         {key, inner, prototype.outlying, prototype.tolerance, prototype.needs_anchors ? 1U : 0U});
   }
   SectionWriter writer(kSurveyTag);
-  writer.add_one(translation);
+  writer.add(std::vector(translations.begin(), translations.end()));
   writer.add(used);
+  writer.add_one(uint64_t{has_motion_});
   writer.add_one(uint64_t{materials.all().size()});
   writer.add(std::vector<Intake>(intakes_.begin(), intakes_.end()));
   writer.add(listed);
@@ -257,17 +258,19 @@ Bytes Survey::summary(Vec3d translation) const {
   return std::move(writer).finish();
 }
 
-std::pair<Vec3d, std::vector<AssetKey>> Survey::translation_and_images_in(ByteView summary) {
+std::pair<std::vector<Vec3d>, std::vector<AssetKey>> Survey::translations_and_images_in(
+    ByteView summary) {
   SectionReader reader(summary, kSurveyTag, "a summary");
-  const Vec3d translation = reader.next_one<Vec3d>();
-  reader.require(is_finite(translation), "its place makes no sense");
-  return {translation, reader.next_copy<AssetKey>()};
+  std::vector<Vec3d> translations = reader.next_copy<Vec3d>();
+  for (const Vec3d one : translations) reader.require(is_finite(one), "its place makes no sense");
+  return {std::move(translations), reader.next_copy<AssetKey>()};
 }
 
 void Survey::add_summary(ByteView summary, const std::string& place) {
   SectionReader reader(summary, kSurveyTag, "the summary of " + place);
   reader.next<Vec3d>();
   reader.next<AssetKey>();
+  if (reader.next_one<uint64_t>() != 0) has_motion_ = true;
   const std::lock_guard lock(mutex_);
   most_materials_ += reader.next_one<uint64_t>();
   for (const Intake& intake : reader.next<Intake>()) intakes_.local().add(intake);

@@ -72,11 +72,12 @@ class Survey {
   // Stores it, and returns the name by which a shot refers to it.
   std::string add_shot_image(const TexelImage& image, BlobSink& blobs);
 
-  // Summarizes the meshes so far, which came with that translation. The summary has their
+  // Summarizes the meshes so far, which came with those translations. The summary has their
   // materials' names, but not the materials themselves.
-  Bytes summary(Vec3d translation) const;
+  Bytes summary(std::span<const Vec3d> translations) const;
   // The images are those that the materials in a summary use.
-  static std::pair<Vec3d, std::vector<AssetKey>> translation_and_images_in(ByteView summary);
+  static std::pair<std::vector<Vec3d>, std::vector<AssetKey>> translations_and_images_in(
+      ByteView summary);
 
   // Ends the additions, and chooses the origin and the grids. If the scene is wide, every anchored
   // mesh must then be given to `add_anchored`, which is safe from many threads.

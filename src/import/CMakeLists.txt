@@ -14,12 +14,13 @@ add_executable(ferry-vdb vdb/reader/main.cpp)
 target_include_directories(ferry-vdb PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(ferry-vdb PRIVATE ${OPENVDB} PkgConfig::OpenEXR TBB::tbb)
 
+find_program(SYSTEM_PYTHON python3 PATHS /usr/bin NO_DEFAULT_PATH REQUIRED)
 set(translator ${CMAKE_CURRENT_SOURCE_DIR}/usd/translator)
 file(GLOB_RECURSE modules CONFIGURE_DEPENDS RELATIVE ${translator} ${translator}/*.py)
 list(TRANSFORM modules PREPEND ${translator}/ OUTPUT_VARIABLE module_paths)
 add_custom_command(
   OUTPUT translator_archive.cpp
-  COMMAND ${CMAKE_COMMAND} "-DFILES=${modules}" -DROOT=${translator}
+  COMMAND ${CMAKE_COMMAND} "-DFILES=${modules}" -DROOT=${translator} -DPYTHON=${SYSTEM_PYTHON}
           -P ${CMAKE_CURRENT_SOURCE_DIR}/usd/translator_archive.cmake
   DEPENDS ${module_paths} usd/translator_archive.cmake
   VERBATIM)

@@ -36,6 +36,7 @@ class SourceFiles {
   uint64_t hash_of_shots() const;
   // Whether another frame may give another scene. It is known once they have been poured.
   bool is_animated() const;
+  const ImportedShot& first_shot() const { return shots_.at(0); }  // Once they have been poured.
   std::optional<double> frame() const { return options_.frame; }
 
  private:

@@ -52,6 +52,9 @@ struct ImportedShot {
   // Importers leave it zero.
   double peak_glow = 0;
   bool nests_glass = true;  // As in SceneIndex.
+  // In a push of a stage: how many units it has, and how many of those had no memo that held.
+  uint64_t units = 0;
+  uint64_t units_read = 0;
 };
 
 // Passes a file's geometry and textures to the sink, on the threads of the calling TBB arena, and

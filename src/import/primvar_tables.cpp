@@ -133,10 +133,13 @@ TextureBinding primvar_table_binding(uint32_t channels) {
 PrimvarTables::PrimvarTables(SceneSink& sink)
     : sink_(sink), spool_(std::make_shared<Spool>(sink.scratch())) {}
 
+bool reads_own_table(const Material& material) {
+  return std::ranges::count(material.bindings, kOwnTable, &TextureBinding::texture) > 0;
+}
+
 Mesh PrimvarTables::tabulate(Mesh mesh) const {
   const std::vector<std::vector<Vec2f>> pairs = std::exchange(mesh.primvars, {});
-  if (std::ranges::count(mesh.material->bindings, kOwnTable, &TextureBinding::texture) == 0)
-    return mesh;
+  if (!reads_own_table(*mesh.material)) return mesh;
   const auto material = std::make_shared<Material>(*mesh.material);
   TextureBinding& table =
       *std::ranges::find(material->bindings, kOwnTable, &TextureBinding::texture);

@@ -6,6 +6,7 @@ namespace ferry {
 
 // Stands for a mesh's own table among the images of a material's program.
 TextureBinding primvar_table_binding(uint32_t channels);
+bool reads_own_table(const Material& material);
 
 // Moves the primvars of meshes into tables (shading/network/primvar_layout.h), and gives those to
 // a sink as textures. They wait for the baker in a scratch file. It is safe to share between

@@ -306,11 +306,14 @@ std::vector<const UdimSink::Tiles*> UdimSink::sets_of(const Material& material) 
 bool UdimSink::defer(const MeshSource& source) {
   MeshSource tiled = source;
   std::map<AssetKey, Tiles> used;
-  const std::vector<const Tiles*> sets = sets_of(*source.material);
-  for (size_t i = 0; i < sets.size(); ++i) {
-    if (sets[i] == nullptr) continue;
-    used[source.material->bindings[i].texture] = *sets[i];
-    for (const auto& [number, key] : *sets[i]) tiled.stamp = tiled.stamp.with(hash_of(number, key));
+  for (const std::shared_ptr<const Material>& material : source.materials) {
+    const std::vector<const Tiles*> sets = sets_of(*material);
+    for (size_t i = 0; i < sets.size(); ++i) {
+      if (sets[i] == nullptr) continue;
+      used[material->bindings[i].texture] = *sets[i];
+      for (const auto& [number, key] : *sets[i])
+        tiled.stamp = tiled.stamp.with(hash_of(number, key));
+    }
   }
   tiled.pour = [used = std::move(used), pour = source.pour](SceneSink& behind) {
     UdimSink sink(behind);

@@ -24,8 +24,7 @@ struct SceneDescription {
   bool has_motion = false;
   std::vector<RowMotion> light_motions;  // Sorted by id.
   std::vector<Vec3d> lasting_hull;  // As in SceneIndex. If it is empty, the whole's hull serves.
-  // If it has motion: the bounds of the world as the shutter opens, but for meshes that another
-  // process read. They are not stored.
+  // If it has motion: the bounds of the world as the shutter opens. They are not stored.
   Box opening_bounds;
   bool nests_glass = false;  // As in SceneIndex.
 };

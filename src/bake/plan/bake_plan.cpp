@@ -1,7 +1,6 @@
 #include "bake/plan/bake_plan.h"
 
 #include "bake/emitters.h"
-#include "bake/mesh_files.h"
 #include "bake/partition.h"
 #include "bake/plan/outboxes.h"
 #include "bake/set.h"
@@ -26,6 +25,22 @@ constexpr uint64_t kMostWaitingBytes = kGigabyte;
 // share of it.
 constexpr uint64_t kMostHullBytes = 50 * kKilobyte;
 constexpr uint64_t kSourcePerHullByte = 32;
+
+// What one file has for the sample of one space.
+struct FileSample {
+  void add(auto items, uint64_t last_rank) {
+    count += items.size();
+    for (const auto& one : items) {
+      const SampledItem item{rank_of(one), box_of(one)};
+      bounds.add(item.box);
+      if (item.rank <= last_rank) chosen.push_back(item);
+    }
+  }
+
+  Box bounds;
+  uint64_t count = 0;
+  std::vector<SampledItem> chosen;
+};
 
 // What one file has for one task.
 struct PartialSum {
@@ -95,14 +110,15 @@ BakePlan::BakePlan(Source source, const BakeOptions& options, uint64_t task_memo
       options_(options),
       readers_(readers),
       budget_(options.memory, options.working_memory()),
-      geometry_({.place = source_.name, .pour = source_.pour}, source_.scratch, options,
-                readers.count(), survey_, shot_images),
+      geometry_({.place = source_.name, .pour = source_.pour}, source_.scratch, options, readers,
+                survey_, shot_images),
       images_(survey_.images, options, budget_, readers, tasks_),
       facts_(geometry_.files().size()),
       subjects_(images_.keys()) {
   if (readers.count() > 1) meet_readers();
   survey_files();
   survey_.choose_spaces();
+  find_portions();
   if (survey_.grid().is_wide()) survey_anchors();
   survey_.seal(options.region_size, budget_);
   options.require_room_for_index(survey_.expected_regions(), {});
@@ -203,13 +219,14 @@ auto BakePlan::dealing(auto deal) const {
   };
 }
 
-MeshSpace BakePlan::mesh_space_of(size_t file) const {
-  return survey_.space_of(geometry_.files()[file].source.prototype, facts_[file].translation);
-}
-
-uint64_t BakePlan::hash_of_space(size_t file) const {
-  const Vec3d origin = survey_.origin();
-  return hash_bytes(bytes_of(std::span(&origin, 1)), space_of(file));
+std::vector<size_t> BakePlan::files_with(
+    const std::function<bool(AssetKey, const Portion&)>& test) const {
+  std::vector<size_t> files;
+  for (size_t file = 1; file < facts_.size(); ++file) {
+    const auto passes = [&](const auto& entry) { return test(entry.first, entry.second); };
+    if (std::ranges::any_of(facts_[file].portions, passes)) files.push_back(file);
+  }
+  return files;
 }
 
 void BakePlan::survey_files() {
@@ -218,13 +235,16 @@ void BakePlan::survey_files() {
   for (size_t file = 1; file < facts_.size(); ++file) files.push_back(file);
   const auto survey_alone = [](size_t, const SourceGeometry::Read& read) {
     Survey alone;
-    FileTranslation translation;
+    tbb::mutex mutex;
+    std::vector<Vec3d> translations;
     read(
         {[&](const Mesh& mesh, const Transform& transform, AssetKey key, const std::string& place) {
           alone.add_mesh(PlacedMesh(mesh, transform, alone.materials, place), key, place);
-          translation.note(transform.translation);
+          const std::lock_guard lock(mutex);
+          translations.push_back(transform.translation);
         }});
-    return alone.summary(translation.value());
+    drop_copies(translations, [](Vec3d at) { return std::array{at.x, at.y, at.z}; });
+    return alone.summary(translations);
   };
   const SummaryStep step = step_over(
       Step::kSurveying, files, [](size_t) { return 0; }, survey_alone);
@@ -236,8 +256,22 @@ void BakePlan::survey_files() {
   summarize(readers_, step, {weight, memory / 16}, [&](size_t place, Bytes summary) {
     survey_.add_summary(summary, geometry_.files()[files[place]].source.place);
     FileFacts& facts = facts_[files[place]];
-    std::tie(facts.translation, facts.images) = Survey::translation_and_images_in(summary);
+    std::tie(facts.translations, facts.images) = Survey::translations_and_images_in(summary);
   });
+}
+
+void BakePlan::find_portions() {
+  const Vec3d origin = survey_.origin();
+  for (size_t file = 1; file < facts_.size(); ++file) {
+    const MeshSource& source = geometry_.files()[file].source;
+    FileFacts& facts = facts_[file];
+    facts.hash_of_spaces = hash_bytes(bytes_of(std::span(&origin, 1)));
+    for (const Vec3d translation : std::exchange(facts.translations, {})) {
+      const MeshSpace space = survey_.space_of(source.prototype, translation);
+      facts.portions[tree_key(space.key, source.is_animated)].space = space;
+      facts.hash_of_spaces = hash_of(facts.hash_of_spaces, space.key);
+    }
+  }
 }
 
 void BakePlan::survey_anchors() {
@@ -254,27 +288,28 @@ void BakePlan::survey_anchors() {
   };
   read_root(tallying(std::bind_front(&Survey::add_anchored, &survey_)));
 
-  std::vector<size_t> files;
-  for (size_t file = 1; file < facts_.size(); ++file) {
-    if (mesh_space_of(file).is_anchored) files.push_back(file);
-  }
-  const auto tally_alone = [&](size_t, const SourceGeometry::Read& read) {
+  const std::vector<size_t> files =
+      files_with([](AssetKey, const Portion& portion) { return portion.space.is_anchored; });
+  const auto tally_alone = [&](size_t file, const SourceGeometry::Read& read) {
     tbb::mutex mutex;
-    AnchoredTally all;
-    read(tallying([&](const MeshSpace&, const AnchoredTally& tally, const std::string&) {
+    std::map<AssetKey, AnchoredTally> tallies;
+    read(tallying([&](const MeshSpace& space, const AnchoredTally& tally, const std::string&) {
       const std::lock_guard lock(mutex);
-      all.add(tally);
+      tallies[space.key].add(tally);
     }));
     SectionWriter writer(kTallyTag);
-    writer.add_one(all);
+    for (const auto& entry : facts_[file].portions) writer.add_one(tallies[entry.first]);
     return std::move(writer).finish();
   };
   const std::vector<Bytes> summaries = summaries_of(
-      Step::kAnchoring, files, [&](size_t file) { return hash_of_space(file); }, tally_alone);
+      Step::kAnchoring, files, [&](size_t file) { return facts_[file].hash_of_spaces; },
+      tally_alone);
   for (size_t place = 0; const size_t file : files) {
     SectionReader reader(summaries[place++], kTallyTag, "a file's tally");
-    survey_.add_anchored(mesh_space_of(file), reader.next_one<AnchoredTally>(),
-                         geometry_.files()[file].source.place);
+    for (const auto& [key, portion] : facts_[file].portions) {
+      survey_.add_anchored(portion.space, reader.next_one<AnchoredTally>(),
+                           geometry_.files()[file].source.place);
+    }
   }
   geometry_.add_to_root(survey_.anchor_instances());
 }
@@ -308,7 +343,8 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
   }
   samples.try_emplace(0, Cell{}, in_world, Split::kSampleSize, ample);
   samples.try_emplace(kAction, Cell{}, 0, Split::kSampleSize, ample);
-  std::atomic<bool> has_action = false;
+  std::atomic<bool> has_action =
+      !files_with([](AssetKey key, const Portion&) { return key == kAction; }).empty();
   read_root(settling(Step::kSampling, [&]<typename T>(AssetKey key, std::span<const T> items) {
     if (key == kAction && !has_action) has_action = true;
     if constexpr (kCanBeTableLight<T>) inventory.add(key, items);
@@ -329,41 +365,44 @@ void BakePlan::divide(uint64_t task_memory, Inventory& inventory) {
 }
 
 void BakePlan::sample_files(std::map<AssetKey, RankSample>& samples, Inventory& inventory) {
-  std::vector<size_t> files;
-  for (size_t file = 1; file < facts_.size(); ++file) {
-    if (samples.contains(space_of(file))) files.push_back(file);
-  }
-  const auto last_rank = [&](size_t file) { return samples.at(space_of(file)).last_rank(); };
+  const std::vector<size_t> files =
+      files_with([&](AssetKey key, const Portion&) { return samples.contains(key); });
   const auto sample_alone = [&](size_t file, const SourceGeometry::Read& read) {
     tbb::mutex mutex;
-    Box bounds;
-    uint64_t count = 0;
-    std::vector<SampledItem> chosen;
-    read(settling(Step::kSampling, [&, last = last_rank(file)](AssetKey, auto items) {
+    std::map<AssetKey, FileSample> own;
+    read(settling(Step::kSampling, [&](AssetKey key, auto items) {
+      if (items.empty() || !samples.contains(key)) return;
+      const uint64_t last_rank = samples.at(key).last_rank();
       const std::lock_guard lock(mutex);
-      count += items.size();
-      for (const auto& one : items) {
-        const SampledItem item{rank_of(one), box_of(one)};
-        bounds.add(item.box);
-        if (item.rank <= last) chosen.push_back(item);
-      }
+      own[key].add(items, last_rank);
     }));
-    drop_copies(chosen, &SampledItem::rank);
     SectionWriter writer(kSampleTag);
-    writer.add_one(bounds);
-    writer.add_one(count);
-    writer.add(chosen);
+    for (const auto& entry : facts_[file].portions) {
+      auto& [bounds, count, chosen] = own[entry.first];
+      drop_copies(chosen, &SampledItem::rank);
+      writer.add_one(bounds);
+      writer.add_one(count);
+      writer.add(chosen);
+    }
     return std::move(writer).finish();
   };
-  const auto context = [&](size_t file) { return hash_of(hash_of_space(file), last_rank(file)); };
+  const auto context = [&](size_t file) {
+    uint64_t hash = facts_[file].hash_of_spaces;
+    for (const auto& [key, portion] : facts_[file].portions)
+      hash = hash_of(hash, samples.contains(key) ? samples.at(key).last_rank() : 0);
+    return hash;
+  };
   std::vector<Bytes> summaries = summaries_of(Step::kSampling, files, context, sample_alone);
   for (size_t place = 0; const size_t file : files) {
     const Bytes summary = std::move(summaries[place++]);
     SectionReader reader(summary, kSampleTag, "a file's sample");
-    facts_[file].bounds = reader.next_one<Box>();
-    const uint64_t count = reader.next_one<uint64_t>();
-    if (space_of(file) == 0) inventory.count(count);
-    samples.at(space_of(file)).offer(reader.next<SampledItem>());
+    for (auto& [key, portion] : facts_[file].portions) {
+      portion.bounds = reader.next_one<Box>();
+      const uint64_t count = reader.next_one<uint64_t>();
+      if (prototype_of(key) == 0) inventory.count(count, portion.bounds);
+      const std::span chosen = reader.next<SampledItem>();
+      if (samples.contains(key)) samples.at(key).offer(chosen);
+    }
   }
 }
 
@@ -408,14 +447,19 @@ void BakePlan::sum_up(Inventory& inventory) {
 
 // A file's sums depend only on the planes that cross its bounds, so an edit elsewhere keeps them.
 void BakePlan::sum_up_files(std::vector<ItemDigest>& digests) {
-  std::vector<size_t> files;
+  const std::vector<size_t> files =
+      files_with([&](AssetKey key, const Portion&) { return spaces_.contains(key); });
   std::map<size_t, CellTree::Branch> branches;  // Their leaves are numbered as tasks.
-  for (size_t file = 1; file < facts_.size(); ++file) {
-    if (!spaces_.contains(space_of(file))) continue;
-    const Space& space = spaces_.at(space_of(file));
-    CellTree::Branch& branch = branches[files.emplace_back(file)];
-    branch = space.tree ? space.tree->branch_over(facts_[file].bounds) : CellTree::Branch{{0}};
-    for (size_t& leaf : branch.leaves) leaf += space.first_task;
+  for (const size_t file : files) {
+    CellTree::Branch& all = branches[file] = {{}, facts_[file].hash_of_spaces};
+    for (const auto& [key, portion] : facts_[file].portions) {
+      if (!spaces_.contains(key)) continue;
+      const auto& [first_task, tree] = spaces_.at(key);
+      const CellTree::Branch own = tree ? tree->branch_over(portion.bounds) : CellTree::Branch{{0}};
+      for (const size_t leaf : own.leaves) all.leaves.push_back(first_task + leaf);
+      all.hash = hash_of(all.hash, key, tree.has_value(), own.hash);
+    }
+    std::ranges::sort(all.leaves);
   }
   const auto sum_alone = [&](size_t file, const SourceGeometry::Read& read) {
     const std::vector<size_t>& reached = branches.at(file).leaves;
@@ -429,9 +473,7 @@ void BakePlan::sum_up_files(std::vector<ItemDigest>& digests) {
     writer.add(sums.all());
     return std::move(writer).finish();
   };
-  const auto context = [&](size_t file) {
-    return hash_of(hash_of_space(file), branches.at(file).hash);
-  };
+  const auto context = [&](size_t file) { return branches.at(file).hash; };
   const std::vector<Bytes> summaries = summaries_of(Step::kSumming, files, context, sum_alone);
   for (size_t index = 0; const size_t file : files) {
     const std::vector<size_t>& reached = branches.at(file).leaves;

@@ -58,11 +58,17 @@ class BakePlan final : public TaskPlan {
     size_t first_task;
     std::optional<CellTree> tree;  // None for a whole prototype.
   };
+  // The meshes of a file that are in one space. Only in a wide scene can a file have several.
+  struct Portion {
+    MeshSpace space;
+    Box bounds;  // Of its items, if its space is cut.
+  };
   // What the steps have found out about one file.
   struct FileFacts {
-    Vec3d translation;  // Of its meshes.
+    std::vector<Vec3d> translations;       // Of its meshes, until the spaces are chosen.
+    std::map<AssetKey, Portion> portions;  // By `tree_key`.
+    uint64_t hash_of_spaces = 0;           // Of the one that each mesh is in.
     std::vector<AssetKey> images;
-    Box bounds;  // Of its items, if its space is cut.
     std::vector<std::pair<size_t, uint64_t>> items_by_task;
   };
   using Summarize = std::function<Bytes(size_t file, const SourceGeometry::Read&)>;
@@ -81,13 +87,13 @@ class BakePlan final : public TaskPlan {
   void read_root(const SourceGeometry::Visitor& visitor);
   // Gives such a `take`, which calls `deal(task, item)` for each task that gets an item.
   auto dealing(auto deal) const;
-  MeshSpace mesh_space_of(size_t file) const;
-  AssetKey space_of(size_t file) const { return mesh_space_of(file).key; }
-  uint64_t hash_of_space(size_t file) const;
+  // Lists the files that have a portion whose key passes the test.
+  std::vector<size_t> files_with(const std::function<bool(AssetKey, const Portion&)>& test) const;
   void require_unchanged(bool is_unchanged) const;
 
   void meet_readers();
   void survey_files();
+  void find_portions();
   void survey_anchors();
   uint64_t ample_items(uint64_t task_memory) const;
   void divide(uint64_t task_memory, Inventory& inventory);

@@ -1,6 +1,7 @@
 #include "bake/plan/source_geometry.h"
 
 #include "bake/mesh_files.h"
+#include "bake/set.h"
 #include "scene/image_blob.h"
 
 namespace ferry {
@@ -70,17 +71,18 @@ class SourceGeometry::Sink final : public SceneSink {
 
   // The light table is chosen from all emitters at once, so they stay with the root.
   bool defer(const MeshSource& source) override {
-    if (!source.stamp || !is_black(source.material->parameters.emission)) return false;
+    const auto glows = [](const auto& one) { return !is_black(one->parameters.emission); };
+    if (!source.stamp || std::ranges::any_of(source.materials, glows)) return false;
     if (listing_ == nullptr) return true;
     count_table(kDeferredFileMemory, source.place);
     MaterialTable alone;
-    const BlobId material = alone.intern(*source.material, {}, source.place).material.fingerprint;
-    const uint64_t placing =
-        hash_bytes(bytes_of(std::span(&source.transform, 1)), source.prototype);
+    uint64_t rest = hash_bytes(bytes_of(std::span(&source.transform, 1)),
+                               tree_key(source.prototype, source.is_animated));
+    for (const std::shared_ptr<const Material>& material : source.materials)
+      rest = hash_of(rest, alone.intern(*material, {}, source.place).material.fingerprint.low);
     const uint64_t common = geometry_.options_.common(source.stamp);
     const std::lock_guard lock(listing_->mutex);
-    listing_->files.push_back({source, hash_of(source.stamp.exact, material.low, placing),
-                               hash_of(common, material.low, placing)});
+    listing_->files.push_back({source, hash_of(source.stamp.exact, rest), hash_of(common, rest)});
     return true;
   }
 
@@ -92,6 +94,9 @@ class SourceGeometry::Sink final : public SceneSink {
   }
   void count_table(uint64_t bytes, const std::string& place) override {
     if (listing_ != nullptr) listing_->survey.count_table(bytes, place);
+  }
+  Readers* cache() const override {
+    return geometry_.options_.lends_cache ? &geometry_.readers_ : nullptr;
   }
   uint64_t importer_memory() const override { return memory_; }
   std::filesystem::path scratch() const override { return geometry_.scratch_; }
@@ -114,10 +119,11 @@ class SourceGeometry::Sink final : public SceneSink {
 };
 
 SourceGeometry::SourceGeometry(MeshSource root, std::filesystem::path scratch,
-                               const BakeOptions& options, uint32_t shares, Survey& survey,
+                               const BakeOptions& options, Readers& readers, Survey& survey,
                                BlobSink& shot_images)
     : scratch_(std::move(scratch)),
       options_(options),
+      readers_(readers),
       kept_(1),
       room_(static_cast<int64_t>(options.kept_source)) {
   const Visitor surveyor{
@@ -140,7 +146,7 @@ SourceGeometry::SourceGeometry(MeshSource root, std::filesystem::path scratch,
   std::vector<SharedFile> shared;
   for (const File& file : listing.files)
     shared.push_back({file.source.bytes, file.source.place, file.common_stamp});
-  const std::vector<uint32_t> dealt = deal_files(shared, shares);
+  const std::vector<uint32_t> dealt = deal_files(shared, readers.count());
   files_.push_back({std::move(root)});
   for (size_t i = 0; i < dealt.size(); ++i)
     files_.emplace_back(std::move(listing.files[i])).share = dealt[i];
@@ -166,7 +172,7 @@ bool SourceGeometry::reserve(Kept& kept, uint64_t bytes, int64_t most) {
 void SourceGeometry::read(size_t file, uint64_t importer_memory, const Visitor& visitor) {
   if (file == kRoot) std::ranges::for_each(added_, visitor.instance);
   Kept& kept = kept_[file];
-  if (!kept.was_read || kept.is_dropped) {
+  if (!is_kept(file)) {
     if (file == kRoot) return read_root_again(importer_memory, visitor);
     Sink sink(*this, kept, importer_memory, visitor);
     files_[file].source.pour(sink);
@@ -204,25 +210,38 @@ void SourceGeometry::read_root_again(uint64_t importer_memory, const Visitor& vi
     throw BadInput("{}: changed while it was being read", files_[kRoot].source.place);
 }
 
-// The root is read alone, since its importer may take all the memory.
+// The root is read alone, since its importer may take all the memory. Files that need more than a
+// thread's share of it are read last, on fewer threads.
 void SourceGeometry::for_each(std::span<const size_t> files,
                               const std::function<void(size_t, const Read&)>& work) {
   const uint64_t memory = options_.importer_memory();
   const auto work_on = [&](size_t place, uint64_t its_memory) {
     work(place, std::bind_front(&SourceGeometry::read, this, files[place], its_memory));
   };
-  std::vector<size_t> places;
-  std::vector<uint64_t> sizes;
+  const uint64_t share = memory / tbb::this_task_arena::max_concurrency();
+  struct Lot {
+    std::vector<size_t> places;
+    std::vector<uint64_t> sizes;
+    uint64_t need = 0;
+  };
+  std::array<Lot, 2> lots;
   for (size_t place = 0; place < files.size(); ++place) {
     if (files[place] == kRoot) {
       work_on(place, memory);
-    } else {
-      places.push_back(place);
-      sizes.push_back(files_[files[place]].source.bytes);
+      continue;
     }
+    const MeshSource& source = files_[files[place]].source;
+    if (!is_kept(files[place])) source.announce();
+    Lot& lot = lots[source.memory > share ? 1 : 0];
+    lot.places.push_back(place);
+    lot.sizes.push_back(source.bytes);
+    lot.need = max(lot.need, source.memory);
   }
-  for_each_file(sizes, memory,
-                [&](size_t i, uint64_t its_memory) { work_on(places[i], its_memory); });
+  for (const Lot& lot : lots) {
+    if (lot.places.empty()) continue;
+    for_each_file(
+        lot.sizes, memory, [&](size_t i, uint64_t own) { work_on(lot.places[i], own); }, lot.need);
+  }
 }
 
 }  // namespace ferry

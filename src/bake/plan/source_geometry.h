@@ -13,7 +13,8 @@ namespace ferry {
 
 // A source's geometry as files that can each be read alone, as often as a plan needs. The root file
 // has all that the importer does not defer, which includes every instance and emitter. Each other
-// file has meshes of one space. What has been read stays in memory for the next time, if it fits.
+// file has meshes of the set, of the action, or of one prototype. What has been read stays in
+// memory for the next time, if it fits.
 class SourceGeometry {
  public:
   static constexpr size_t kRoot = 0;
@@ -33,7 +34,7 @@ class SourceGeometry {
 
   // Reads the root file into `survey`, with the images, and lists the other files.
   SourceGeometry(MeshSource root, std::filesystem::path scratch, const BakeOptions& options,
-                 uint32_t shares, Survey& survey, BlobSink& shot_images);
+                 Readers& readers, Survey& survey, BlobSink& shot_images);
 
   const std::vector<File>& files() const { return files_; }
   // A hash of the root's meshes and instances, which depends neither on their order nor on how
@@ -68,6 +69,7 @@ class SourceGeometry {
     bool is_dropped = false;  // There was no room for all of it.
   };
 
+  bool is_kept(size_t file) const { return kept_[file].was_read && !kept_[file].is_dropped; }
   void read(size_t file, uint64_t importer_memory, const Visitor& visitor);
   void read_root_again(uint64_t importer_memory, const Visitor& visitor);
   // It drops all that the file has kept if there is no room, or if that would be over `most`.
@@ -75,6 +77,7 @@ class SourceGeometry {
 
   std::filesystem::path scratch_;
   BakeOptions options_;
+  Readers& readers_;
   std::vector<File> files_;
   std::deque<Kept> kept_;  // For each file.
   std::vector<UnplacedInstance> added_;

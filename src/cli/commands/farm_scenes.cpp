@@ -128,9 +128,14 @@ void report(const PushOrder& order, const Pushed& pushed, const BakeProgress& ba
              format_size(pushed.sent.copied_bytes), format_size(whole));
 }
 
-void report_reading(const PushOrder& order, const BakeProgress& baked) {
-  if (order.is_for_a_job || baked.files == 0) return;
-  print_note("Read {} of {} mesh and image files.\n", baked.files_read, baked.files);
+void report_reading(const PushOrder& order, const SourceFiles& source, const BakeProgress& baked) {
+  if (order.is_for_a_job) return;
+  const ImportedShot& stage = source.first_shot();
+  if (stage.units > 0)
+    print_note("Translated {} of the stage's {} units.\n", stage.units_read, stage.units);
+  if (baked.files == 0) return;
+  print_note("Read {} of {} {}.\n", baked.files_read, baked.files,
+             stage.units > 0 ? "groups of meshes and image files" : "mesh and image files");
 }
 
 pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
@@ -177,7 +182,7 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   std::optional<SceneDescription> scene = bake.bake();
   bar.finish();
   if (const std::optional<pb::SceneInfo> pushed = bake.pushed_by_another()) {
-    report_reading(order, bake.progress());
+    report_reading(order, files, bake.progress());
     print_note("Sent {} of source.\n", format_size(bake.progress().sent_bytes));
     return pushed;
   }
@@ -199,7 +204,7 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   if (const FarmClient::Seconds copying = FarmClient::Clock::now() - baked_at;
       copying > kLongCopying)
     print_note("The second copy took {} of this push.\n", format_duration(copying.count()));
-  report_reading(order, bake.progress());
+  report_reading(order, files, bake.progress());
   if (readers.count() > 1) {
     // This reader does not know what the others have sent, or have had baked.
     print_note("Sent {} of source.\n", format_size(bake.progress().sent_bytes));
@@ -232,7 +237,14 @@ pb::SceneInfo push_from_disk(FarmClient& farm, const PushOrder& order) try {
     const std::optional<pb::SceneInfo> scene =
         tbb::task_arena(options.affordable_threads()).execute([&] {
           limit_allocator_slack(options.memory);
-          return push_baked_there(farm, order, options);
+          try {
+            return push_baked_there(farm, order, options);
+          } catch (const NoScratchRoom& error) {
+            if (order.reader.count > 1) throw;
+            print_note("warning: {}; reading all of it, and perhaps several times\n", error.what());
+            options.lends_cache = false;
+            return push_baked_there(farm, order, options);
+          }
         });
     if (scene) return *scene;
     release_free_memory();

@@ -48,7 +48,9 @@ class ReaderGroup final : public Readers {
   void meet(uint64_t source, uint64_t copy) override;
   uint64_t copy_of(uint32_t share) const override;
   void share_out(uint64_t step, const std::function<void(uint32_t share)>& work) override;
-  std::vector<Bytes> look_up(std::span<const BlobId> keys) override { return cache_.look_up(keys); }
+  std::vector<Bytes> look_up(std::span<const BlobId> keys) override {
+    return cache_.look_up(keys, /*takes_published=*/true);
+  }
   void store(std::span<const Entry> entries) override { cache_.store(entries); }
 
   // The methods above store entries that only this build of Ferry sees, because they depend on its

@@ -62,10 +62,10 @@ void SummaryCache::store(std::span<const Entry> entries) {
   });
 }
 
-std::vector<Bytes> SummaryCache::look_up(std::span<const BlobId> keys) {
+std::vector<Bytes> SummaryCache::look_up(std::span<const BlobId> keys, bool takes_published) {
   std::vector<Piece> firsts;
   for (const BlobId& key : keys) firsts.push_back({key_of_piece(key, 0)});
-  fetch(firsts);
+  fetch(firsts, takes_published);
 
   std::vector<Header> headers(keys.size());
   std::vector<Bytes> values(keys.size());
@@ -82,7 +82,7 @@ std::vector<Bytes> SummaryCache::look_up(std::span<const BlobId> keys) {
       owners.push_back(place);
     }
   }
-  fetch(others);
+  fetch(others, takes_published);
   for (size_t i = 0; i < others.size(); ++i) append(values[owners[i]], others[i].bytes);
   for (size_t place = 0; place < keys.size(); ++place) {
     if (BlobId::of(values[place]) != headers[place].checksum) values[place].clear();
@@ -90,7 +90,7 @@ std::vector<Bytes> SummaryCache::look_up(std::span<const BlobId> keys) {
   return values;
 }
 
-void SummaryCache::fetch(std::vector<Piece>& pieces) {
+void SummaryCache::fetch(std::vector<Piece>& pieces, bool takes_published) {
   by_shard(pieces, [&](uint32_t shard, std::span<Piece* const> rest) {
     while (!rest.empty()) {
       std::vector<BlobId> keys;
@@ -98,6 +98,7 @@ void SummaryCache::fetch(std::vector<Piece>& pieces) {
         keys.push_back(piece->key);
       pb::CacheAccess access;
       access.set_wanted_keys(pack_ids(keys));
+      access.set_takes_published(takes_published);
       const std::optional<pb::ApiResponse> response = ask(shard, access);
       if (!response || response->cached().empty() || response->cached_size() > std::ssize(keys))
         return;

@@ -18,8 +18,9 @@ class SummaryCache {
 
   // Entries whose keys have the same `low` are in one shard, and cost one request together.
   void store(std::span<const Entry> entries);
-  // A value is empty if the cache lacks it.
-  std::vector<Bytes> look_up(std::span<const BlobId> keys);
+  // A value is empty if the cache lacks it. If it `takes_published`, an artist who has none gets
+  // what an operator has stored.
+  std::vector<Bytes> look_up(std::span<const BlobId> keys, bool takes_published = false);
 
  private:
   // A value is stored in pieces that each fit a request.
@@ -29,7 +30,7 @@ class SummaryCache {
   };
 
   BlobId key_of_piece(const BlobId& key, uint64_t piece) const;
-  void fetch(std::vector<Piece>& pieces);
+  void fetch(std::vector<Piece>& pieces, bool takes_published);
   // Calls `work` for each shard, side by side, with the pieces that belong to it.
   void by_shard(std::vector<Piece>& pieces,
                 const std::function<void(uint32_t shard, std::span<Piece* const>)>& work);

@@ -31,20 +31,32 @@ uint64_t number_of_artist(const std::string& artist, uint64_t number) {
   return key_of_artist(artist, {0, number}).low;
 }
 
-void sign_search(pb::FindBakedRequest& search, const std::string& artist) {
-  search.set_bake(number_of_artist(artist, search.bake()));
-  search.set_keys(keys_of_artist(artist, search.keys()));
+// Operators can replace any scene, so they share one part of the caches, which artists may read. No
+// token has this name.
+constexpr const char* kPublishers = "/";
+
+std::string owner_of_entries(const pb::Caller& caller) {
+  return is_operator(caller) ? kPublishers : caller.name();
 }
 
-void sign_bake(pb::BakeRequest& bake, const std::string& artist) {
-  bake.set_bake(number_of_artist(artist, bake.bake()));
+void sign_search(pb::FindBakedRequest& search, const pb::Caller& caller) {
+  search.set_bake(number_of_artist(caller.name(), search.bake()));
+  search.set_published_keys(is_operator(caller) ? "" : keys_of_artist(kPublishers, search.keys()));
+  search.set_keys(keys_of_artist(owner_of_entries(caller), search.keys()));
+}
+
+void sign_bake(pb::BakeRequest& bake, const pb::Caller& caller) {
+  const std::string owner = owner_of_entries(caller);
+  bake.set_bake(number_of_artist(caller.name(), bake.bake()));
   pb::BakeWork& work = *bake.mutable_work();
-  work.set_artist(artist);
-  work.set_round(number_of_artist(artist, work.round()));
+  work.set_artist(owner);
+  work.set_round(number_of_artist(caller.name(), work.round()));
   if (!work.has_cache()) return;
   pb::CacheAccess& cache = *work.mutable_cache();
-  cache.set_stored_keys(keys_of_artist(artist, cache.stored_keys()));
-  cache.set_wanted_keys(keys_of_artist(artist, cache.wanted_keys()));
+  const bool falls_back = cache.takes_published() && !is_operator(caller);
+  cache.set_published_keys(falls_back ? keys_of_artist(kPublishers, cache.wanted_keys()) : "");
+  cache.set_stored_keys(keys_of_artist(owner, cache.stored_keys()));
+  cache.set_wanted_keys(keys_of_artist(owner, cache.wanted_keys()));
 }
 
 void bind_key(auto& change, const pb::Caller& caller) {
@@ -70,8 +82,8 @@ void sign(pb::ApiRequest& request, const pb::Caller& caller) {
     if (!submit.request_key().empty())
       submit.set_request_key(caller.name() + ":" + submit.request_key());
   }
-  if (request.has_find_baked()) sign_search(*request.mutable_find_baked(), caller.name());
-  if (request.has_bake()) sign_bake(*request.mutable_bake(), caller.name());
+  if (request.has_find_baked()) sign_search(*request.mutable_find_baked(), caller);
+  if (request.has_bake()) sign_bake(*request.mutable_bake(), caller);
   if (route_of(request).access != Access::kOwnSceneName || is_operator(caller)) return;
   Message& naming =
       *pb::ApiRequest::GetReflection()->MutableMessage(&request, chosen_field(request));

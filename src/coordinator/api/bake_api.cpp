@@ -148,6 +148,7 @@ void BakeApi::ask_workers(const pb::FindBakedRequest& request, const Reply& repl
 
   pb::Request call;
   call.mutable_find_receipts()->set_keys(request.keys());
+  call.mutable_find_receipts()->set_published_keys(request.published_keys());
   for (const WorkerNumber worker : membership_.up()) {
     if (request.keys().empty()) break;
     const auto choose = [this, bake = request.bake(), search, worker,

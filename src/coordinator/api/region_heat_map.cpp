@@ -87,7 +87,10 @@ void RegionHeatMap::begin(const SceneIndex& index, pb::RegionAtlas places, const
     places.add_copies(static_cast<uint32_t>(scene.sound_holders(region).size()));
   places.mutable_stored()->Resize(places.x_size(), scene.is_stored());
   if (!scene.is_stored() && context_.store.is_listed()) mark_stored(index, context_.store, places);
-  surveys_[id] = {.atlas = std::move(places), .host = scene.host().id(), .unasked = membership_.up(), .waiting = {reply}};
+  surveys_[id] = {.atlas = std::move(places),
+                  .host = scene.host().id(),
+                  .unasked = membership_.up(),
+                  .waiting = {reply}};
   advance(id);
 }
 

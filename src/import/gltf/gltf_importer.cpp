@@ -92,8 +92,12 @@ bool defer(const PlannedMesh& planned, const Document& document, SceneSink& sink
   const std::string_view pointer =
       std::string_view(primitive.place()).substr(primitive.place().rfind("/meshes/"));
   return sink.defer({document.stamp().with(hash_of(hash_text(pointer), hash_text(planned.object))),
-                     primitive.triangle_count() * sizeof(Mesh::triangles[0]), primitive.material(),
-                     *transform, planned.prototype, primitive.place(), pour_alone});
+                     primitive.triangle_count() * sizeof(Mesh::triangles[0]),
+                     {primitive.material()},
+                     *transform,
+                     planned.prototype,
+                     primitive.place(),
+                     pour_alone});
 }
 
 }  // namespace

@@ -110,7 +110,7 @@ MeshSource deferred(const std::shared_ptr<const MeshJob>& job, const Place& plac
   std::error_code missing;  // Then the stamp is unknown, and the sink declines.
   return {stamp.with(hash_of(job->reversed, hash_text(job->recipe.object))),
           std::filesystem::file_size(job->recipe.ply_file, missing),
-          job->material,
+          {job->material},
           job->to_world,
           job->prototype,
           job->recipe.place,

@@ -1,7 +1,10 @@
 #include "import/usd/geometry.h"
 
+#include "base/units.h"
 #include "import/curves/spline.h"
 #include "import/invertible.h"
+#include "import/tessellation/refined_cage.h"
+#include "import/transform_keys.h"
 #include "scene/scene_names.h"
 
 namespace ferry::usd {
@@ -112,9 +115,7 @@ std::string object_of(const Json& fields) {
   return fields["body"] ? kUnlistedName + fields["body"].text() : std::string(kNameOfAnyMesh);
 }
 
-}  // namespace
-
-Cage read_cage(const Record& record, const Materials& materials) {
+Cage read_cage(const Record& record, const PartsByKey& materials) {
   const Json fields = record.fields();
   using enum Cage::Scheme;
   Cage cage;
@@ -141,7 +142,7 @@ Cage read_cage(const Record& record, const Materials& materials) {
   return cage;
 }
 
-Curves read_curves(const Record& record, const Materials& materials) {
+Curves read_curves(const Record& record, const PartsByKey& materials) {
   const Json fields = record.fields();
   using enum Curves::Basis;
   using enum Curves::Ends;
@@ -167,6 +168,61 @@ Curves read_curves(const Record& record, const Materials& materials) {
     curves.primvars.push_back(curve_values<Vec2f>(record, pair));
   read_keys(record, curves);
   return curves;
+}
+
+// A record's `drift` has the keys of its transform.
+std::optional<Transform> read_drift(const Record& record) {
+  const std::vector<Transform> keys = record.array<Transform>(record.fields()["drift"]);
+  if (keys.empty()) return std::nullopt;
+  return blaming(record.place(), [&] { return TransformKeys(keys).rate_at_start(); });
+}
+
+}  // namespace
+
+uint64_t Heft::memory() const {
+  constexpr uint64_t kRunMemory = 8 * kMegabyte;  // For the triangles on their way to the sink.
+  constexpr uint64_t kPlainFactor = 8;
+  constexpr uint64_t kSubdividedFactor = 48;
+  if (is_displaced || has_large_face) return UINT64_MAX;
+  if (are_curves) return kRunMemory + bytes;
+  return is_subdivided ? kRunMemory + kSubdividedFactor * bytes : kPlainFactor * bytes;
+}
+
+Transform transform_in(const Record& record) {
+  const std::vector<Transform> given = record.array<Transform>(record.fields()["transform"]);
+  return given.empty() ? Transform{} : given[0];
+}
+
+Geometry::Geometry(const Record& record, const PartsByKey& parts, const PrimvarTables* tables)
+    : place_(record.place()),
+      heft_{.bytes = record.size(), .are_curves = record.kind() == "curves"},
+      is_animated_(record.fields()["is_animated"].boolean_or(false)) {
+  if (heft_.are_curves) {
+    Curves& curves = shape_.emplace<Curves>(read_curves(record, parts));
+    curves.tables = tables;
+    heft_.is_displaced = curves.displacement.has_value();
+  } else {
+    const Cage& cage = shape_.emplace<Cage>(read_cage(record, parts));
+    heft_.is_subdivided = cage.scheme != Cage::Scheme::kNone;
+    heft_.has_large_face = has_large_face(cage);
+    heft_.is_displaced =
+        std::ranges::any_of(cage.parts, [](const CagePart& part) { return !!part.displacement; });
+  }
+  transform_ = invertible(transform_in(record));
+  if (transform_) drift_ = read_drift(record);
+  std::visit([&](auto& shape) { shape.is_sharp = drift_.has_value(); }, shape_);
+}
+
+void Geometry::tessellate(const Workspace& workspace, const MeshOutput& output) const {
+  if (!transform_) return;
+  const MeshOutput marking = [&](Mesh mesh) {
+    mesh.is_animated = is_animated_;
+    mesh.drift = drift_;
+    output(std::move(mesh));
+  };
+  blaming(place_, [&] {
+    std::visit([&](const auto& shape) { ferry::tessellate(shape, workspace, marking); }, shape_);
+  });
 }
 
 }  // namespace ferry::usd

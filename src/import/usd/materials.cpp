@@ -43,8 +43,8 @@ void Materials::add(const Record& record) {
 
   if (std::ranges::all_of(material.maths, [](const TextureMath& m) { return m == TextureMath{}; }))
     material.maths.clear();
-  materials_[fields["key"].text()] = {std::make_shared<const Material>(std::move(material)),
-                                      read_displacement(inputs["displacement"])};
+  parts_->all[fields["key"].text()] = {std::make_shared<const Material>(std::move(material)),
+                                       read_displacement(inputs["displacement"])};
 }
 
 void Materials::add_instance_table(const Record& record, const PrimvarTables& tables) {
@@ -71,9 +71,9 @@ void Materials::bind_network(const Json& network, Material& material) {
   }
 }
 
-const CagePart& Materials::find(const Json& key) const {
-  const auto found = materials_.find(key.text());
-  if (found == materials_.end()) key.fail("names no material");
+const CagePart& PartsByKey::find(const Json& key) const {
+  const auto found = all.find(key.text());
+  if (found == all.end()) key.fail("names no material");
   return found->second;
 }
 

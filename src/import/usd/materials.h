@@ -6,6 +6,14 @@
 
 namespace ferry::usd {
 
+// The materials that have arrived, as geometry uses them. It may outlive the stream.
+struct PartsByKey {
+  // The material that a record's field names. Throws BadInput if it has not arrived.
+  const CagePart& find(const Json& key) const;
+
+  std::map<std::string, CagePart> all;
+};
+
 // The materials of a stream. Their images go to the sink as they arrive.
 class Materials {
  public:
@@ -13,8 +21,7 @@ class Materials {
 
   void add(const Record& record);
   void add_instance_table(const Record& record, const PrimvarTables& tables);
-  // The material that a record's field names. Throws BadInput if it has not arrived.
-  const CagePart& find(const Json& key) const;
+  std::shared_ptr<const PartsByKey> parts() const { return parts_; }
 
  private:
   // Binds the input's layers, and returns the factor that they start from: one if it is absent.
@@ -27,7 +34,7 @@ class Materials {
 
   UdimSink& sink_;
   Textures textures_;
-  std::map<std::string, CagePart> materials_;
+  const std::shared_ptr<PartsByKey> parts_ = std::make_shared<PartsByKey>();
   std::map<std::string, AssetKey> instance_tables_;
 };
 

@@ -49,7 +49,8 @@ void lift_emitters(std::span<Prototype* const> prototypes, const AllFacts& facts
   for (Prototype* prototype : prototypes) {
     if (prototype->emits) emitters.push_back(prototype);
   }
-  std::ranges::stable_sort(emitters, {}, [&](const Prototype* one) { return facts.at(one).shown; });
+  std::ranges::sort(emitters, {},
+                    [&](const Prototype* one) { return std::pair(facts.at(one).shown, one->key); });
   double lifted = 0;
   for (Prototype* emitter : emitters) {
     lifted += facts.at(emitter).shown;

@@ -21,6 +21,10 @@
 //   instances   `transforms` of a `prototype`, for the prototype `into` or else  prototypes.h
 //               the world
 //   instance_table  primvars of instances, which have a `first_number` in it     materials.h
+//   stub        in a push, in the place of a mesh or curves: its `digest`        stubs.h
+//   spooled     where in the scratch folder the record with a `digest` is        memo_exchange.h
+//   memo        a `value` for the push's cache, under a `slot`                   memo_exchange.h
+//   no_room     a `text`, if the scratch folder is full; the stream ends here    memo_exchange.h
 //   question    something that the translator waits to be told                   questions.h
 //   glow        a `frame`, for Roster::add_glow_frame
 //   file        a `path` that was read or looked for, for FileVersions
@@ -70,6 +74,17 @@ class Record {
   std::string place_;
   uint64_t size_ = 0;
 };
+
+// Runs `work`, and starts the message of a BadInput with `place` unless it has that already.
+template <typename Work>
+auto blaming(const std::string& place, const Work& work) {
+  try {
+    return work();
+  } catch (const BadInput& error) {
+    if (std::string_view(error.what()).starts_with(place)) throw;
+    throw BadInput("{}: {}", place, error.what());
+  }
+}
 
 // The value that goes with a field's text.
 template <typename T>

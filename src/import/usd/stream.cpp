@@ -1,14 +1,12 @@
 #include "import/usd/stream.h"
 
-#include "base/units.h"
 #include "import/bounded_tasks.h"
 #include "import/ies_file.h"
-#include "import/invertible.h"
-#include "import/tessellation/refined_cage.h"
 #include "import/usd/geometry.h"
 #include "import/usd/light_shapes.h"
 #include "import/usd/prototypes.h"
 #include "import/usd/questions.h"
+#include "import/usd/stubs.h"
 #include "import/usd/volumes.h"
 #include "shading/shot/shot_images.h"
 #include "shading/shot/shot_json.h"
@@ -29,49 +27,18 @@ void note_source_file(const Json& file) {
   }
 }
 
-constexpr uint64_t kRunMemory = 8 * kMegabyte;  // For the triangles on their way to the sink.
-
-// Runs `work`, and starts the message of a BadInput with `place` unless it has that already.
-template <typename Work>
-auto blaming(const std::string& place, const Work& work) {
-  try {
-    return work();
-  } catch (const BadInput& error) {
-    if (std::string_view(error.what()).starts_with(place)) throw;
-    throw BadInput("{}: {}", place, error.what());
-  }
-}
-
-// At least what `tessellate` needs, for a record of that size.
-uint64_t memory_for(const Curves& curves, uint64_t size) {
-  return curves.displacement ? UINT64_MAX : kRunMemory + size;
-}
-uint64_t memory_for(const Cage& cage, uint64_t size) {
-  constexpr uint64_t kPlainFactor = 8;
-  constexpr uint64_t kSubdividedFactor = 48;
-  if (std::ranges::any_of(cage.parts, [](const CagePart& part) { return !!part.displacement; }))
-    return UINT64_MAX;
-  if (has_large_face(cage)) return UINT64_MAX;
-  return cage.scheme == Cage::Scheme::kNone ? kPlainFactor * size
-                                            : kRunMemory + kSubdividedFactor * size;
-}
-
-// A record's `drift` has the keys of its transform.
-std::optional<Transform> read_drift(const Record& record) {
-  const std::vector<Transform> keys = record.array<Transform>(record.fields()["drift"]);
-  if (keys.empty()) return std::nullopt;
-  return blaming(record.place(), [&] { return TransformKeys(keys).rate_at_start(); });
-}
-
 class StreamReader {
  public:
   // Half of the memory is for tessellating. The rest is for one record and the prototypes' lists.
-  StreamReader(uint64_t memory, SceneSink& sink, Warnings& warnings)
+  StreamReader(uint64_t memory, SceneSink& sink, Warnings& warnings,
+               const std::shared_ptr<MemoExchange>& memos)
       : work_memory_(memory / 2),
         sink_(sink),
         warnings_(warnings),
         materials_(sink_),
         prototypes_(sink, memory / 6),
+        memos_(memos),
+        stubs_(memos, materials_.parts(), sink_, work_memory_),
         tasks_(kMostTasks) {}
 
   void take(const Record& record) {
@@ -80,12 +47,10 @@ class StreamReader {
       blaming(record.place(), [&] { materials_.add(record); });
     } else if (kind == "instance_table") {
       blaming(record.place(), [&] { materials_.add_instance_table(record, tables_); });
-    } else if (kind == "mesh") {
-      add_geometry(record, read_cage(record, materials_));
-    } else if (kind == "curves") {
-      Curves curves = read_curves(record, materials_);
-      curves.tables = &tables_;
-      add_geometry(record, std::move(curves));
+    } else if (kind == "mesh" || kind == "curves") {
+      add_geometry(record);
+    } else if (kind == "stub" && memos_) {
+      stubs_.add(record, key_of(prototype_of(record)));
     } else if (kind == "volume") {
       tasks_.finish();
       prototypes_.add_volume(record, [&](AssetKey key) {
@@ -107,13 +72,15 @@ class StreamReader {
     } else if (kind == "error") {
       tasks_.finish();
       throw BadInput("{}: {}", record.place(), record.fields()["text"].text());
-    } else {
+    } else if (!memos_ || !memos_->take(record)) {
       record.fields()["kind"].fail("\"{:.40}\" is not known", kind);
     }
   }
 
   ImportedShot finish(const Record& record) {
+    if (memos_) memos_->store_memos();
     tasks_.finish();
+    stubs_.finish();
     prototypes_.finish(warnings_);
     const Json fields = record.fields();
     ImportedShot imported{.shot = parse_shot(fields["shot"].text(), record.place()),
@@ -121,7 +88,9 @@ class StreamReader {
                           .emission_may_be_ornament = true,
                           .is_dark_on_purpose = fields["is_dark_on_purpose"].boolean_or(false),
                           .is_animated = fields["is_animated"].boolean_or(false),
-                          .roster = std::move(roster_)};
+                          .roster = std::move(roster_),
+                          .units = fields["units"].integer_or(0),
+                          .units_read = fields["units_read"].integer_or(0)};
     blaming(record.place(),
             [&] { light_shapes_.give_to(imported.shot, fields["light_shapes"], warnings_); });
     imported.shot.source_choices.assign(stand_ins_.begin(), stand_ins_.end());
@@ -195,37 +164,34 @@ class StreamReader {
   }
 
   // Records are tessellated side by side, as long as the sum of what they may need fits.
-  template <typename Geometry>
-  void add_geometry(const Record& record, Geometry geometry) {
-    const std::vector<Transform> given = record.array<Transform>(record.fields()["transform"]);
-    const Transform to_outer = given.empty() ? Transform{} : given[0];
-    Prototype* const prototype = prototypes_.receive_geometry(record, to_outer.translation);
-    const AssetKey key = prototype != nullptr ? prototype->key : 0;
-    const std::optional<Transform> transform = invertible(to_outer);
-    if (!transform) return;
-    const std::optional<Transform> drift = read_drift(record);
-    geometry.is_sharp = drift.has_value();
-
-    const uint64_t memory = min(memory_for(geometry, record.size()), work_memory_);
+  void add_geometry(const Record& record) {
+    Geometry geometry(record, *materials_.parts(), &tables_);
+    Prototype* const prototype = prototype_of(record);
+    if (!geometry.transform()) return;
+    const uint64_t memory = min(geometry.memory(), work_memory_);
     if (promised_ + memory > work_memory_) tasks_.finish();
     promised_ += memory;
     std::optional<uint64_t> light_shape;
     if (const Json number = record.fields()["light_shape"]) light_shape = number.integer();
-    tasks_.run([this, light_shape, drift, geometry = std::move(geometry), transform = *transform,
-                prototype, key, memory, place = record.place(),
-                is_animated = record.fields()["is_animated"].boolean_or(false)] {
-      const MeshOutput output = [&](Mesh mesh) {
-        mesh.is_animated = is_animated;
-        mesh.drift = drift;
+    tasks_.run([this, light_shape, geometry = std::move(geometry), prototype, memory,
+                key = key_of(prototype)] {
+      geometry.tessellate({memory, sink_.scratch()}, [&](Mesh mesh) {
+        const Transform& transform = *geometry.transform();
         if (light_shape) light_shapes_.add(*light_shape, mesh, transform);
         if (prototype != nullptr && !is_black(mesh.material->parameters.emission) &&
             !mesh.material->network.facts().stores_emission)
           prototype->emits = true;
-        sink_.add_mesh(tables_.tabulate(std::move(mesh)), transform, key, place);
-      };
-      blaming(place, [&] { tessellate(geometry, {memory, sink_.scratch()}, output); });
+        sink_.add_mesh(tables_.tabulate(std::move(mesh)), transform, key, geometry.place());
+      });
       promised_ -= memory;
     });
+  }
+
+  Prototype* prototype_of(const Record& geometry) {
+    return prototypes_.receive_geometry(geometry, transform_in(geometry).translation);
+  }
+  static AssetKey key_of(const Prototype* prototype) {
+    return prototype != nullptr ? prototype->key : 0;
   }
 
   const uint64_t work_memory_;
@@ -235,6 +201,8 @@ class StreamReader {
   Warnings& warnings_;
   Materials materials_;
   Prototypes prototypes_;
+  const std::shared_ptr<MemoExchange> memos_;
+  Stubs stubs_;
   LightShapes light_shapes_;
   Roster roster_;
   std::set<std::string> stand_ins_;
@@ -245,12 +213,13 @@ class StreamReader {
 
 std::optional<ImportedShot> pour_stream(const ReadBytes& read_bytes, const std::string& file,
                                         uint64_t memory, SceneSink& sink, Warnings& warnings,
-                                        const Reply& reply) {
-  StreamReader reader(memory, sink, warnings);
+                                        const Reply& reply,
+                                        const std::shared_ptr<MemoExchange>& memos) {
+  StreamReader reader(memory, sink, warnings, memos);
   while (const std::optional<Record> record = Record::read(read_bytes, memory / 3, file)) {
     if (record->kind() == "shot") return reader.finish(*record);
     if (record->kind() == "question") {
-      reply(answer_to(record->fields()));
+      reply(memos ? memos->answer(record->fields()) : answer_to(record->fields()));
     } else {
       reader.take(*record);
     }

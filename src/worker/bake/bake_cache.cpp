@@ -22,11 +22,12 @@ BakeCache::BakeCache(const WorkerContext& context, Disk& disk)
 void BakeCache::serve(const pb::FindReceipts& request, const Endpoint::Respond& respond) {
   context_.runtime.offload(
       Runtime::Pool::kDisk,
-      [this, keys = unpack_ids(request.keys(), kMaxKeysPerRequest)] {
+      [this, keys = unpack_ids(request.keys(), kMaxKeysPerRequest),
+       published = unpack_ids(request.published_keys(), kMaxKeysPerRequest)] {
         pb::Response response;
         uint64_t bytes = 0;
         for (uint32_t task = 0; task < keys.size() && bytes < kMaxPartBytes; ++task) {
-          const std::optional<Bytes> part = receipts_.read(keys[task]);
+          const std::optional<Bytes> part = receipts_.read(keys, published, task);
           if (!part) continue;
           pb::BakeOutcome& outcome = *response.add_outcomes();
           outcome.set_task(task);

@@ -15,6 +15,13 @@ class DiskCache {
 
   void write(const BlobId& key, ByteView value);
   std::optional<Bytes> read(const BlobId& key);
+  // The value of `keys[place]`, or else of `fallbacks[place]` if there is such a key.
+  std::optional<Bytes> read(std::span<const BlobId> keys, std::span<const BlobId> fallbacks,
+                            size_t place) {
+    std::optional<Bytes> value = read(keys[place]);
+    if (!value && place < fallbacks.size()) value = read(fallbacks[place]);
+    return value;
+  }
   void forget(const BlobId& key);
   // Evicts what the disk can no longer spare. Call it now and then.
   void shrink();

@@ -36,9 +36,10 @@ pb::Response SummaryShard::run(const pb::CacheAccess& access, uint64_t reserve) 
   }
   pb::Response response;
   uint64_t bytes = 0;
-  for (const BlobId& key : unpack_ids(access.wanted_keys(), kMaxKeysPerRequest)) {
-    if (bytes >= kMaxCacheValueBytes) break;
-    const Bytes value = cache_.read(key).value_or(Bytes{});
+  const std::vector<BlobId> keys = unpack_ids(access.wanted_keys(), kMaxKeysPerRequest);
+  const std::vector<BlobId> published = unpack_ids(access.published_keys(), kMaxKeysPerRequest);
+  for (size_t place = 0; place < keys.size() && bytes < kMaxCacheValueBytes; ++place) {
+    const Bytes value = cache_.read(keys, published, place).value_or(Bytes{});
     response.add_cached(value.data(), value.size());
     bytes += value.size();
   }

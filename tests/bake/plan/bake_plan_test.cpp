@@ -226,7 +226,7 @@ struct Files {
       ++readings;
       sink.add_mesh(mesh, transform * Transform::translate(own_origin), prototype, "a file");
     };
-    const MeshSource source{{version, version}, 0, mesh.material, transform, prototype, "", pour};
+    const MeshSource source{{version, version}, 0, {mesh.material}, transform, prototype, "", pour};
     scene.calls.emplace_back([source](SceneSink& sink) {
       if (!sink.defer(source)) source.pour(sink);
     });

@@ -1,7 +1,5 @@
 """A source whose lights or camera have been edited is traced on the scene that the workers have in memory."""
 
-import json
-
 from farm import FarmTest
 from usd_stages import UsdTest, at, prim, square
 
@@ -11,7 +9,7 @@ FRAME = ("--resolution", "160x80", "--spp", 4)
 class Hosts(FarmTest, UsdTest):
     def setUp(self):
         super().setUp()
-        self.start_farm(1, copies=1)
+        self.start_farm(1)
 
     def lit(self, intensity, sky="day.exr", size=8):
         lights = prim("SphereLight", "key", f"float inputs:intensity = {intensity}", at(4, 2, 3)), prim("DomeLight", "sky", f"asset inputs:texture:file = @./{sky}@")
@@ -46,4 +44,4 @@ class Hosts(FarmTest, UsdTest):
         self.reuses("second", stage)
         self.ferry("remove", "first")
         self.assert_farm_renders(("second", *FRAME), "reference.exr")
-        self.assertEqual([scene["name"] for scene in json.loads(self.ferry("scenes", "--json").stdout)["scenes"]], ["second"])
+        self.assertEqual([scene["name"] for scene in self.status()["scenes"]], ["second"])

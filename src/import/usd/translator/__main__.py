@@ -21,7 +21,7 @@ def main():
     end_with_parent()
     from composition.changes import note_failure, report_files
     from request import Request
-    from stream import StageError, Stream, blaming
+    from stream import NoRoom, StageError, Stream, blaming
     from translation import translate
 
     gc.set_threshold(50_000)  # Its default goes over the lists of a large stage again and again.
@@ -40,6 +40,8 @@ def main():
         note_failure(str(error))
         report_files(stream)
         stream.write("error", text=str(error))
+    except NoRoom as error:
+        stream.write("no_room", text=str(error))
     output.flush()
     os._exit(0)  # Taking a large stage apart would only cost time.
 

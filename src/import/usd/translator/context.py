@@ -115,7 +115,7 @@ class Context:
     def refuse_if_stage_has(self, subject: str, refusal: Refusal) -> None:
         """For a control that acts on other prims, which the walk may not have met yet."""
         if self._refuses:
-            self.stream.troubles += 1  # An assistant then hands the prim back.
+            self.stream.note_trouble()  # An assistant then hands the prim back.
             self.waiting_refusals.append((subject, refusal))
 
     def warn(self, prim, text):

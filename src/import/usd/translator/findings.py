@@ -49,6 +49,14 @@ class Findings:
     files: set[str] = field(default_factory=set)
     # The paths that were looked up, found or not. A prim's path covers all that is under it, and a property's only its prim.
     needs: set[str] = field(default_factory=set)
+    # Each is the name of a file that USD searches for, or of a UDIM set, and the file of the layer that has the name.
+    searches: set[tuple[str, str]] = field(default_factory=set)
+    tile_sets: set[tuple[str, str]] = field(default_factory=set)
+    # Whether it may depend on something that is not noted here, or was in trouble. Such a unit gets no memo.
+    is_fickle: bool = False
+    shared: set[str] = field(default_factory=set)  # The keys of the materials, tables and prototypes that it uses.
+    overrides: dict[str, dict[str, object]] = field(default_factory=dict)  # Of materials, for the shot, by name.
+    warnings: dict[str, str] = field(default_factory=dict)  # The place of each text.
 
     def merge(self, other: "Findings", without: str = "") -> None:
         own = vars(self)

@@ -129,11 +129,14 @@ class ItemWriter:
                 **fields,
                 **geometry,
             )
+            # Every push needs all that gives light, all tables of primvars, and where what drifts begins.
+            is_needed = drifts or fields or any(look.emits or look.slots.tabled for look in surface.looks)
+            write = self._stream.write if is_needed else self._stream.write_deferred
             if type_of(surface.prim) == "BasisCurves":
                 for record in in_records(whole):
-                    self._stream.write("curves", **record)
+                    write("curves", **record)
             else:
-                self._stream.write("mesh", **whole)
+                write("mesh", **whole)
 
     def _write_copies(self, copies: Copies, space: Space) -> None:
         prototype = copies.prototype

@@ -58,7 +58,6 @@ class SceneWriter(ItemWriter):
         self._identities = {}
         self._collections = CollectionReach()
         self._particular = ParticularRoots(context.stage, context.time, self._collections)
-        self.overrides = self._looks.overrides
 
     def add_to_world(self, prim, scope):
         for item in self._items_of(prim, scope):
@@ -149,6 +148,7 @@ class SceneWriter(ItemWriter):
 
     def _copies_of_sphere(self, prim, scope, look, alike, first_number=None):
         key = digest("sphere", look.key, *alike.traits)
+        self._context.findings.shared.add(key)
         if key not in self._prototypes:
             self._prototypes[key] = Space(key, has_geometry=True)
             self._stream.write("mesh", place="a sphere", into=key, materials=[look.key], **alike.prototype())
@@ -173,6 +173,7 @@ class SceneWriter(ItemWriter):
     def _volumes_of(self, prim: Usd.Prim, scope: Scope) -> Iterable[Copies]:
         volume = Volume(self._context, self._traversal, self._primvars, prim, scope)
         for key, placed, records in volume.parts(self._looks.binding_of(prim)[0]):
+            self._context.findings.shared.add(key)
             if key not in self._prototypes:
                 self._prototypes[key] = Space(key, has_geometry=bool(records))
                 for record in records:

@@ -14,7 +14,8 @@ class Request:
     camera: str = ""  # A prim's path.
     memory: int = 1 << 30  # Above this many resident bytes, payloads that have been read are unloaded.
     threads: int = 1  # So many processes may share the walk.
-    # Notes where each prim's opinions come from, and adds a record of the kind "unit" after each unit's records, with the
-    # unit's key and what it needed. It is off because that costs time, and Ferry keeps no units yet. Turn it on to see
-    # what an edit would have read again. See journal/stage-units.md.
+    scratch: str = ""  # An empty folder, if Ferry keeps memos. Geometry is then spooled there.
+    fetches: bool = False  # Ferry wants only the geometry whose digests the file "wanted" there lists.
+    # Adds a record of the kind "unit" after each unit's records, with the unit's key and what it needed. It is off
+    # because Ferry has no use for those. Turn it on to see what an edit reads again. See journal/stage-units.md.
     lists_units: bool = False

@@ -11,6 +11,11 @@ from typing import Any, BinaryIO, Protocol
 import numpy
 from pxr import Tf
 
+from findings import Notebook
+
+# A memo has these. The others come from its findings, or are of units that get none.
+KINDS_OF_MEMOS = {"material", "instance_table", "mesh", "curves", "stub", "volume", "instances", "roster"}
+
 FAULTS_OF_VALUES = (
     Tf.ErrorException,
     ArithmeticError,
@@ -24,6 +29,10 @@ FAULTS_OF_VALUES = (
 
 class StageError(Exception):
     """The stage is at fault. The message names the prim or the layer."""
+
+
+class NoRoom(Exception):
+    """The scratch folder cannot take the geometry."""
 
 
 def describe(error):
@@ -42,6 +51,15 @@ def blaming(place):
         raise StageError(f"{place}: {describe(error)}") from error
 
 
+@contextlib.contextmanager
+def needing_room() -> Iterator[None]:
+    """For writing to the scratch folder."""
+    try:
+        yield
+    except (OSError, Tf.ErrorException) as error:
+        raise NoRoom(describe(error)) from error
+
+
 def require_finite(keys):
     """Returns those keys of a shot, with any array as a list."""
     for key, value in keys.items():
@@ -50,10 +68,26 @@ def require_finite(keys):
     return {key: value.tolist() if isinstance(value, numpy.ndarray) else value for key, value in keys.items()}
 
 
-def digest(*parts):
+def digest(*parts, size=12):
     """A short name for JSON values and arrays, which is the same in every run."""
     text = json.dumps(parts, sort_keys=True, default=lambda array: array.tolist())
-    return hashlib.blake2b(text.encode(), digest_size=12).hexdigest()
+    return hashlib.blake2b(text.encode(), digest_size=size).hexdigest()
+
+
+def encode_record(kind: str, fields: dict[str, Any]) -> list[Any]:
+    """Returns its sizes, its header, and the pieces of its body. Each numpy array among the fields, however deep, goes
+    to the body as it is."""
+    arrays = []
+    size = 0
+
+    def move_to_body(array: Any) -> dict[str, int]:
+        nonlocal size
+        arrays.append(numpy.ascontiguousarray(array))
+        size += array.nbytes
+        return {"offset": size - array.nbytes, "size": array.nbytes}
+
+    header = json.dumps({"kind": kind, **fields}, default=move_to_body, allow_nan=False).encode()
+    return [struct.pack("<QQ", len(header), size), header, *(array.data for array in arrays if array.size)]
 
 
 class Outlet(Protocol):
@@ -95,6 +129,8 @@ class Stream:
         self.outlet: Outlet = Pipe(output)
         # How often something was unsupported, or USD has complained. In an assistant, a lack of memory may be why.
         self.troubles = 0
+        self.notebook = Notebook()
+        self.scribe: Any = None  # A sharing.scribe.Scribe, if Ferry keeps memos.
         self._warned = set()
         self._answers = {}
         self._is_muted = False
@@ -119,21 +155,25 @@ class Stream:
             self._is_muted = False
 
     def write(self, kind, **fields):
-        """Each numpy array among the fields, however deep, goes to the body as it is."""
         if self._is_muted and kind not in ("question", "file"):
             return
-        arrays = []
-        size = 0
+        pieces = encode_record(kind, fields)
+        if shared := fields.get("into") or fields.get("key"):
+            self.notebook.levels[-1].shared.add(shared)
+        if self.scribe and kind in KINDS_OF_MEMOS:
+            self.scribe.note(shared, pieces)
+        self.outlet.put(shared, pieces)
 
-        def move_to_body(array):
-            nonlocal size
-            arrays.append(numpy.ascontiguousarray(array))
-            size += array.nbytes
-            return {"offset": size - array.nbytes, "size": array.nbytes}
+    def write_deferred(self, kind: str, **fields: Any) -> None:
+        """For geometry that Ferry can do without if it has seen the same before."""
+        if self.scribe:
+            self.write("stub", **self.scribe.spool(kind, fields))
+        else:
+            self.write(kind, **fields)
 
-        header = json.dumps({"kind": kind, **fields}, default=move_to_body, allow_nan=False).encode()
-        body = [array.data for array in arrays if array.size]
-        self.outlet.put(fields.get("into") or fields.get("key"), [struct.pack("<QQ", len(header), size), header, *body])
+    def note_trouble(self) -> None:
+        self.troubles += 1
+        self.notebook.levels[-1].is_fickle = True
 
     def ask(self, **question: object) -> Any:
         """One of those in ../questions.h. Each is asked once."""
@@ -146,11 +186,12 @@ class Stream:
         """For every place where the picture would differ from what the stage asks for. The text says what is
         asked for, and what is drawn instead. The kinds are those of ../../unsupported.h. If one control, input
         or schema is at fault, `name` is how `--allow` takes it, in the form that ../../allowance.h describes."""
-        self.troubles += 1
+        self.note_trouble()
         self.write("unsupported", place=str(place), what=kind, text=text, name=name, is_unseen=self.is_unseen)
 
     def warn(self, place, text):
         """For what leaves the picture as it is. Each text is given once, at the first place that has it."""
+        self.notebook.levels[-1].warnings.setdefault(text, str(place))
         if text not in self._warned:
             self._warned.add(text)
             self.write("warning", place=str(place), text=text)

@@ -1,6 +1,7 @@
 """The whole translation: the scene's records first, and then its shot."""
 
 import json
+import pathlib
 
 from pxr import Work
 
@@ -11,6 +12,8 @@ from controls.unread import refuse_what_waited
 from prototypes import SceneWriter
 from sharing.crew import read_world
 from sharing.keys import UnitKeys
+from sharing.memos import Memos
+from sharing.scribe import Scribe
 from shot.camera import Framing
 from shot.early_shutter import EarlyShutter
 from shot.lasting_names import give_lasting_names
@@ -21,6 +24,15 @@ from shot.settings import RenderSettings
 from shot.visibility import object_settings
 from stream import blaming
 from world import World
+
+
+def _memos_for(context: Context, keys: UnitKeys) -> Memos | None:
+    """It also gives the stream its scribe."""
+    if not (scratch := context.request.scratch):
+        return None
+    wanted = set(pathlib.Path(scratch, "wanted").read_text().split()) if context.request.fetches else None
+    context.stream.scribe = Scribe(context, keys, wanted)
+    return Memos(context, keys, context.stream.scribe, wanted)
 
 
 def translate(request, stream):
@@ -37,7 +49,7 @@ def translate(request, stream):
     traversal = Traversal(context, settings.purposes)
     writer = SceneWriter(context, traversal, settings.binding_purposes)
     keys = UnitKeys(context, [sorted(settings.purposes), settings.binding_purposes, context.renders_in_acescg])
-    world = World(context, traversal, writer, framing, Roster(context, settings), keys)
+    world = World(context, traversal, writer, framing, Roster(context, settings), keys, _memos_for(context, keys))
     read_world(world)
 
     with blaming("its render settings"):
@@ -47,7 +59,7 @@ def translate(request, stream):
     lights, files, light_shapes = place_lights(context, writer.world.lights, writer.objects)
     settings.warn_of_empty_groups(lights)
     shot = (
-        settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": list(writer.overrides.values())}
+        settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": list(context.findings.overrides.values())}
     )
     shot["objects"] = object_settings(context, {name: one.visibility for name, one in writer.objects.items()})
     with blaming("its render settings"):
@@ -75,4 +87,5 @@ def translate(request, stream):
         has_camera=framing.has_camera,
         is_dark_on_purpose=has_lighting or "default" not in settings.purposes,
         is_animated=stage.is_animated,
+        **({"units": world.memos.units, "units_read": world.memos.units - world.memos.replayed} if world.memos else {}),
     )

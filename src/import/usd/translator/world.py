@@ -9,6 +9,7 @@ from composition.traversal import Scope, Traversal
 from context import Context
 from prototypes import SceneWriter
 from sharing.keys import UnitKeys
+from sharing.memos import Memos
 from shot.camera import Framing
 from shot.roster import Roster
 from shot.settings import check_options
@@ -25,6 +26,7 @@ class World:
     framing: Framing
     roster: Roster
     keys: UnitKeys
+    memos: Memos | None
     settings_met: list[Sdf.Path] = dataclasses.field(default_factory=list)
 
     def add(self, prim: Usd.Prim, scope: Scope) -> bool:
@@ -35,13 +37,16 @@ class World:
         elif scope.controls and prim.GetTypeName() == "ArnoldOptions":
             with blaming(prim.GetPath()):
                 check_options(self.context, prim)
-        lights = len(self.writer.world.lights)
+        lights, objects = len(self.writer.world.lights), len(self.writer.objects)
         self.writer.add_to_world(prim, scope)
         self.context.stage.report_complaints(prim.GetPath())
         if prim.IsInstance() and self.framing.offer_within(prim):
             is_of_the_frame = True
         self.roster.add_shown(prim, scope)
-        return is_of_the_frame or len(self.writer.world.lights) > lights
+        is_of_the_shot = is_of_the_frame or len(self.writer.world.lights) > lights
+        if scribe := self.context.stream.scribe:
+            scribe.end_prim(prim.GetPath(), self.writer.objects, objects, is_of_the_shot)
+        return is_of_the_shot
 
     def _add_to_frame(self, prim: Usd.Prim) -> None:
         if prim.IsA(UsdGeom.Camera):

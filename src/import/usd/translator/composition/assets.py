@@ -7,9 +7,8 @@ import re
 
 from pxr import Ar, Sdf, Usd
 
-from composition.changes import note_missing, note_tiles
+from composition.changes import UDIM_MARK, is_searched_for, note_missing, note_tiles
 
-UDIM_MARK = re.compile(r"<UDIM>|<udim>|%\(UDIM\)d|<UVTILE>|<uvtile>")
 FRAME_MARK = re.compile(r"\{(0\d)?frame}")  # MaterialX's, with its padding.
 FIRST_TILE = 1001
 NAME_TO_SEARCH = "ferry_name_to_search"  # In custom data: an image's name as its MaterialX file has it.
@@ -37,7 +36,7 @@ def locate_image(context, attribute):
         asset = _at_frame(context, written)
     if isinstance(asset, str):
         asset = Sdf.AssetPath(asset, _resolve(layer, asset))
-    asset = with_slashes(asset, attribute, context.time)
+    asset = with_slashes(context, asset, attribute)
     if Ar.IsPackageRelativePath(asset.path):
         package, _ = Ar.SplitPackageRelativePathOuter(asset.path)
         if found := _resolve(layer, package):
@@ -49,9 +48,11 @@ def locate_image(context, attribute):
     searched = _at_frame(context, attribute.GetCustomDataByKey(NAME_TO_SEARCH) or "").replace("\\", "/") if layer.anonymous else None
     if searched and not asset.resolvedPath:
         note_missing(searched, "")
-        note_tiles(searched, "", UDIM_MARK)
+        note_tiles(searched, "")
+        context.findings.tile_sets.add((searched, ""))
     if UDIM_MARK.search(asset.path):
-        note_tiles(asset.path, layer.realPath, UDIM_MARK)
+        note_tiles(asset.path, layer.realPath)
+        context.findings.tile_sets.add((asset.path, layer.realPath))
         if paths := _find_tiles(layer, asset.path) or (searched and _find_tiles(layer, searched)):
             context.findings.files.update(paths.values())
             name = stage.names.of(tuple(paths.values()), label)
@@ -64,14 +65,17 @@ def locate_image(context, attribute):
     return None
 
 
-def with_slashes(asset: Sdf.AssetPath, attribute: Usd.Attribute, time: Usd.TimeCode) -> Sdf.AssetPath:
+def with_slashes(context, asset: Sdf.AssetPath, attribute: Usd.Attribute) -> Sdf.AssetPath:
     """In the place of backslashes, which tools on Windows write, unless those lead to a file. It notes where the file is missing."""
     if asset.path and not UDIM_MARK.search(asset.path):
-        note_missing(asset.path, _layer_with_value(attribute, time).realPath)
+        note_missing(asset.path, user := _layer_with_value(attribute, context.time).realPath)
+        if is_searched_for(name := asset.path if asset.resolvedPath else asset.path.replace("\\", "/")):
+            context.findings.searches.add((name, user))
+        context.findings.is_fickle |= not asset.resolvedPath and "\\" not in asset.path
     if asset.resolvedPath or "\\" not in asset.path:
         return asset
     path = asset.path.replace("\\", "/")
-    return Sdf.AssetPath(path, _resolve(_layer_with_value(attribute, time), path))
+    return Sdf.AssetPath(path, _resolve(_layer_with_value(attribute, context.time), path))
 
 
 def may_hold_floats(file):

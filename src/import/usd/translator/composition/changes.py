@@ -5,6 +5,7 @@ reading can be stamped beforehand. But if no file has changed since the translat
 """
 
 import functools
+import glob
 import itertools
 import os
 import re
@@ -13,11 +14,14 @@ import time
 
 from pxr import Ar, Sdf
 
+from findings import Findings
 from stream import StageError, Stream
 
 TICK = 10_000_000  # In nanoseconds. A file's times may be so far behind the clock.
+COARSE_TICK = 2_000_000_000  # The same, where they are kept to whole seconds.
 BEGAN = time.time_ns() - TICK
 ASSET_IN_TEXT = re.compile(r"@([^@]*?)(?::SDF_FORMAT_ARGS:[^@]*)?@")
+UDIM_MARK = re.compile(r"<UDIM>|<udim>|%\(UDIM\)d|<UVTILE>|<uvtile>")
 STRAY_BYTE = re.compile("[\udc80-\udcff]")  # Python puts these in a path that is not UTF-8, which no record can hold.
 
 _first_seen: dict[str, tuple[int, int]] = {}
@@ -56,12 +60,51 @@ def note_searches(layers: list[Sdf.Layer]) -> None:
                 note_missing(name, layer.realPath)
 
 
-def note_tiles(name: str, user: str, mark: re.Pattern[str]) -> None:
-    """Notes each place where the tiles of a UDIM set may appear. Their numbers take the place of `mark`."""
+def note_tiles(name: str, user: str) -> None:
+    """Notes each place where the tiles of a UDIM set may appear."""
     for path in _places_of(name, user):
-        if path not in _sought and (found := mark.search(path)):
+        if path not in _sought and (found := UDIM_MARK.search(path)):
             _sought.add(path)
             _unreported.append({"path": path[: found.start()], "ending": path[found.end() :].partition("/")[0]})
+
+
+def is_searched_for(name: str) -> bool:
+    """Whether the file that a name means may change though no layer does."""
+    return bool(name) and not name.startswith(("./", "../", "/"))
+
+
+@functools.cache
+def tiles_for(name: str, user: str) -> list[str]:
+    """Lists all that may be tiles of a UDIM set."""
+    return [path for place in _places_of(name, user) for path in sorted(glob.glob("*".join(map(glob.escape, UDIM_MARK.split(place)))))]
+
+
+@functools.cache
+def stamp_of(path: str) -> tuple[int, int, int, int] | None:
+    """It is equal only for equal content, and starts with the size. A file that is so new that a further write might
+    leave its times as they are has a stamp that never comes again. A missing file has none."""
+    try:
+        # NFS may answer `stat` from its cache for a minute after an edit, but asks its server at `open`.
+        file = os.open(Ar.SplitPackageRelativePathOuter(path)[0], os.O_RDONLY | os.O_NONBLOCK)
+    except OSError:
+        return None
+    status = os.fstat(file)
+    os.close(file)
+    settled = status.st_ctime_ns + (0 if status.st_ctime_ns % 10**9 else COARSE_TICK)
+    is_new = settled >= BEGAN and status.st_ctime_ns <= time.time_ns() + COARSE_TICK
+    return status.st_size, status.st_mtime_ns, status.st_ino, -BEGAN if is_new else status.st_ctime_ns
+
+
+def note_again(findings: Findings) -> None:
+    """Notes the files of a reading that an earlier push made."""
+    for file in findings.files - _sought:
+        _sought.add(file)
+        stamp, path = stamp_of(file), Ar.SplitPackageRelativePathOuter(file)[0]
+        _unreported.append({"path": path, "size": stamp[0], "written": stamp[1] % 2**52} if stamp else {"path": path})
+    for search in findings.searches:
+        note_missing(*search)
+    for search in findings.tile_sets:
+        note_tiles(*search)
 
 
 def note_complaint(text: str) -> None:

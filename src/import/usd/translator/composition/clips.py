@@ -4,7 +4,7 @@ import math
 import re
 from typing import Any
 
-from pxr import Ar, Usd
+from pxr import Ar, Sdf, Usd
 
 from composition.changes import note_missing
 
@@ -21,11 +21,11 @@ def _sets_in_use(prim: Usd.Prim) -> dict[str, dict[str, Any]]:
     return {name: sets.get(name, {}) for name in (choice.ApplyOperations(list(sets)) if choice else sets)}
 
 
-def files_of_clips(prim: Usd.Prim) -> set[str]:
+def assets_of_clips(prim: Usd.Prim) -> list[Sdf.AssetPath]:
     """Lists those of every time, since any clip may decide whether an attribute varies."""
     sets = {name: fields for name, fields in _sets_in_use(prim).items() if "assetPaths" in fields or "templateAssetPath" in fields}
     assets = [asset for name, fields in sets.items() for asset in (*Usd.ClipsAPI(prim).ComputeClipAssetPaths(name), fields.get("manifestAssetPath"))]
-    return {asset.resolvedPath for asset in assets if asset and asset.resolvedPath}
+    return [asset for asset in assets if asset and asset.path]
 
 
 def missing_clip(prim, time):

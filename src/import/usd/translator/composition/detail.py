@@ -42,6 +42,8 @@ def detail_of(context: Context, prim: Usd.Prim, outer: Detail) -> Detail:
         return detail
     context.findings.needs.add(str(prim.GetPath()))  # Which level shows depends on all of its children.
     children = prim.GetFilteredChildren(ACTIVE_PRIMS)
+    for child in children:
+        context.stage.note_sources(child)
     levels = [child.GetName() for child in children if child.GetSpecifier() == Sdf.SpecifierDef or child.HasPayload()]
     if detail.mode not in ("indexedLOD", "noLOD") and prim.GetRelationship("lod:heuristics").GetTargets():
         context.warn(prim, "Ferry uses no heuristic of levels of detail, and shows the level at lod:default:index")

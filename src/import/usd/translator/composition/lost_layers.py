@@ -60,6 +60,7 @@ class LostLayers:
         """Once, however often its payload is loaded."""
         if kind == AN_ERROR:
             raise StageError(f"{place}: {text}")
+        self._stream.notebook.levels[-1].is_fickle = True
         if (str(place), text) not in self._refused:
             self._refused.add((str(place), text))
             self._stream.unsupported(place, kind, text)

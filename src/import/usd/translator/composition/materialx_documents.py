@@ -45,12 +45,16 @@ def standard_library() -> Element:
     return library
 
 
+def studio_files() -> list[str]:
+    folders = filter(None, (folder for name in SEARCH_PATHS for folder in os.environ.get(name, "").split(os.pathsep)))
+    return [str(path) for folder in folders for path in sorted(pathlib.Path(folder).absolute().rglob("*.mtlx"))]
+
+
 @functools.cache
 def _studio_library() -> Element:
     library = materialx().createDocument()
-    for folder in filter(None, (folder for name in SEARCH_PATHS for folder in os.environ.get(name, "").split(os.pathsep))):
-        for path in sorted(pathlib.Path(folder).absolute().rglob("*.mtlx")):
-            library.importLibrary(read_document(str(path)))
+    for path in studio_files():
+        library.importLibrary(read_document(path))
     library.setDataLibrary(standard_library())
     return library
 
@@ -108,7 +112,7 @@ def _read(path: str, depth: int) -> Element:
         found = filter(None, (Ar.GetResolver().Resolve(place).GetPathString() for place in places))
         included = next(found, places[0])
         document.importLibrary(_read(included, depth + 1))
-        _includes.setdefault(path, set()).add(included)
+        _includes.setdefault(path, set()).update((included, places[0]))  # A file that appears beside it would win.
     _copy(root, document)
     return document
 

@@ -36,7 +36,7 @@ class MisplacedOverrides:
         if (parent := skipped.GetParent()).IsPseudoRoot():  # There it may be what other prims inherit, or refer to.
             return
         for over in _strays_under(skipped):
-            self._context.findings.needs.add(str(parent.GetPath()))
+            self._context.findings.is_fickle = True  # It depends on all that is under the parent.
             paths = self._names_under(parent).get(over.GetName(), [])
             if len(paths) == 1 and self._would_change(over, parent.GetStage().GetPrimAtPath(paths[0])):
                 self._context.unsupported(over, "geometry", f"it overrides no prim, so {paths[0]} is drawn without its values")

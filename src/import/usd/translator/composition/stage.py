@@ -20,7 +20,7 @@ from composition.packages import Packages
 from composition.prim_types import TypeTest
 from composition.sources import Sources
 from composition.variants import VariantChoices
-from findings import Findings, Notebook
+from findings import Findings
 from stream import StageError, blaming
 
 # After one of these errors, some of the stage is missing. The others leave out only a faulty opinion.
@@ -90,14 +90,14 @@ class Stage:
         self._batch_size = SMALLEST_BATCH
         self._complainers = set()
         self.lost_layers = LostLayers(stream)
-        self.notebook = Notebook()
+        self.notebook = stream.notebook
         self.variants = VariantChoices(request.variants, self.notebook)
         self.packages = Packages()
         self.names = Names(self.notebook)
         self.instances_in_use = set()  # The paths of those whose own properties are targets.
         with blaming("cannot be opened"):
             self.usd = Usd.Stage.Open(_absolute(request.file), Usd.Stage.LoadNone)
-        self._sources = Sources(self.usd, self._materialx, request.lists_units)
+        self._sources = Sources(self.usd, self._materialx, request.lists_units or bool(request.scratch))
         self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)
         self.check_files()
         self._settle([Sdf.Path.absoluteRootPath])
@@ -116,6 +116,9 @@ class Stage:
     def note_sources(self, prim: Usd.Prim) -> None:
         """`load` does this. It is for a prim that is looked at and then left."""
         self._sources.note(prim, self.findings)
+
+    def files_of(self, layer: Sdf.Layer) -> set[str]:
+        return self._sources.files_of(layer)
 
     def load(self, prim):
         """Loads a prim's own payload, and returns the prim as it then is. An instance, a material and the
@@ -229,7 +232,7 @@ class Stage:
     def report_complaints(self, place):
         """Passes on what USD has said while values were read, once for each of its functions."""
         for complaint in self._take_complaints(place):
-            self._stream.troubles += 1
+            self._stream.note_trouble()
             if complaint.sourceFunction not in self._complainers:
                 self._complainers.add(complaint.sourceFunction)
                 self._stream.warn(place, f"USD says: {_text_of(complaint)}")
@@ -310,7 +313,7 @@ class Stage:
                 self.usd.LoadAndUnload(paths, [], policy)
             self._settle(paths)
         except StageError as error:
-            self._stream.troubles += 1
+            self._stream.note_trouble()
             self._unload(paths)
             raise UnreadablePayload(error) from error
         return self.usd.GetPrimAtPath(paths[0])
@@ -341,7 +344,8 @@ class Stage:
                     self.variants.apply_under(prim, self._stream)
             self._take_complaints(paths[0])
         for place, text, is_fatal in sorted(map(self._explain, self.usd.GetCompositionErrors())):
-            self._stream.troubles += is_fatal
+            if is_fatal:
+                self._stream.note_trouble()
             note_complaint(text)
             if not is_fatal:
                 self._stream.warn(place, text)

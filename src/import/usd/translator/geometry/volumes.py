@@ -157,7 +157,7 @@ class Volume:
         file = context.get(asset, "filePath")
         if not file or not file.path:  # As in a frame before a simulation starts.
             return None
-        file = with_slashes(file, asset.GetAttribute("filePath"), context.time)
+        file = with_slashes(context, file, asset.GetAttribute("filePath"))
         if not file.resolvedPath:
             context.cannot_read(self._prim, f"{file.path} is missing", "missing-files")
             return None

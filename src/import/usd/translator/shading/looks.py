@@ -1,6 +1,7 @@
 """Finds the material of a prim, and writes each different one once."""
 
 import dataclasses
+import json
 from typing import Any
 
 from pxr import Sdf, Usd, UsdGeom, UsdShade
@@ -49,6 +50,7 @@ class Look:
     cuts_by_primvars: bool = False  # Its cut-out reads one that varies, besides uv.
     light: object = None  # That of the shot which lies on the prim.
     has_subsurface: bool = False
+    emits: bool = False
     subjects: frozenset[str] = frozenset()  # What it makes of a prim, for the controls of other renderers.
 
     @property
@@ -65,7 +67,6 @@ class Looks:
         self._known: dict[object, tuple[Look, Findings]] = {}
         self._written = set()
         self._changing_lamps = set()  # The paths of materials.
-        self.overrides = {}  # For the shot, by name.
 
     def binding_of(self, prim):
         """The material that is bound to a prim, or None, and what decides whether it overrules those of
@@ -128,6 +129,8 @@ class Looks:
             subjects = _subjects_of(surface)
             look = self._write(material, gprim, surface, *traits[2:])
             look = dataclasses.replace(look, light=light, has_subsurface=SUBSURFACE in subjects, subjects=subjects)
+            # What follows is said only for a material's first prim.
+            findings.is_fickle |= bool(material and self._context.stream.scribe and changes(material.GetPrim()))
         if material and self._context.stage.is_animated and traits not in self._primvars_read and changes(material.GetPrim()):
             if is_ever_a_lamp(material.GetPrim()):
                 self._changing_lamps.add(material.GetPath())
@@ -162,7 +165,7 @@ class Looks:
             if not self._context.stage.names.is_first(absorber, absorber.label):
                 name += f" ({absorber.absorption[:6]})"
         if absorption:
-            self.overrides[name] = {"name": name, **absorption}
+            self._context.findings.overrides[name] = json.loads(json.dumps({"name": name, **absorption}))  # As plain numbers.
         # On any other prim, fibres run the way that u grows.
         encoded = encode_inputs(surface, self._context.renders_in_acescg, leaves_edges, "hair" in surface and not is_on_curves)
         for left_out in encoded.left_out:
@@ -174,10 +177,12 @@ class Looks:
 
         fields = {"name": name, "emits_both_sides": emits_both_sides, **encoded.fields}
         key = digest(_without_paths(fields))
+        self._context.findings.shared.add(key)
         if key not in self._written:
             self._written.add(key)
             self._context.stream.write("material", key=key, place=place, **fields)
-        return Look(key, encoded.slots, "displacement" in surface, tuple(encoded.bounded_images), encoded.reads_object_space, encoded.needs_prototype, encoded.cuts_by_primvars)
+        emits = "emission" in fields["inputs"] and any(fields["inputs"]["emission"].get("factor", [1]))
+        return Look(key, encoded.slots, "displacement" in surface, tuple(encoded.bounded_images), encoded.reads_object_space, encoded.needs_prototype, encoded.cuts_by_primvars, emits=emits)
 
 
 class _PrimvarReader:

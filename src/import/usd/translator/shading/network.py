@@ -204,7 +204,7 @@ class Shader:
     def defining_file(self):
         """A .mtlx file that may have its definition."""
         asset = self.context.get(self.prim, "info:mtlx:sourceAsset")
-        return with_slashes(asset, self.prim.GetAttribute("info:mtlx:sourceAsset"), self.context.time).resolvedPath if asset else ""
+        return with_slashes(self.context, asset, self.prim.GetAttribute("info:mtlx:sourceAsset")).resolvedPath if asset else ""
 
     def body(self, output="out"):
         """If a graph defines the node, a relay whose input is that output of the graph."""

@@ -11,20 +11,10 @@ from composition.traversal import Scope
 from findings import Findings
 from sharing.descent import Descent
 from sharing.reader import UnitReader
+from sharing.scribe import Turn, plain_objects
 from sharing.units import Unit
 from stream import Stream
 from world import World
-
-
-@dataclasses.dataclass(slots=True)
-class Turn:
-    """What one prim gives."""
-
-    records: list[tuple[str | None, bytes]] = dataclasses.field(default_factory=list)
-    objects: list[tuple[str, str, Any]] = dataclasses.field(default_factory=list)  # A name, a path, and the rest of an Object.
-    overrides: dict[str, Any] = dataclasses.field(default_factory=dict)
-    # Its path, if the translator must read it itself. Lights and refusals are named after the first prim that has them.
-    handed_back: str | None = None
 
 
 @dataclasses.dataclass
@@ -47,10 +37,12 @@ class Assistant:
         world.context.stream.outlet = self
 
     def read(self, stretch: list[Unit]) -> tuple[list[Report], Turn]:
-        """Returns a report on each unit, and a turn that lists the files which were checked after all of them."""
+        """Returns a report on each unit, and a turn with their memos and the files which were checked after all of them."""
         reports = list(map(self._report_on, stretch))
         self._turns = [Turn()]
         self._world.context.stage.check_files()
+        if scribe := self._world.context.stream.scribe:
+            scribe.send()
         return reports, self._turns[0]
 
     def _report_on(self, unit: Unit) -> Report:
@@ -76,14 +68,12 @@ class Assistant:
         stream, writer, path = self._world.context.stream, self._world.writer, prim.GetPath()
         before = stream.troubles
         writer.objects.clear()
-        writer.overrides.clear()
         writer.world.lights.clear()
         is_of_the_shot = self._world.add(prim, scope)
         turn = self._turns[-1]
-        turn.overrides = dict(writer.overrides)
         if is_of_the_shot or stream.troubles > before:
             self._troubles_handed_back += stream.troubles - before
             turn.records, turn.handed_back = [], str(path)
             self.begin_turn()  # For what is said on the way to the next prim.
         else:
-            turn.objects = [(name, str(one.path), one[1:]) for name, one in writer.objects.items()]
+            turn.objects = plain_objects(writer.objects.items())

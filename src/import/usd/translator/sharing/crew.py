@@ -10,10 +10,12 @@ from multiprocessing.connection import Connection, wait
 
 from pxr import Sdf
 
-from sharing.assistant import Assistant, Report, Turn
+from findings import Findings
+from sharing.assistant import Assistant, Report
 from sharing.descent import Descent
 from sharing.processes import Fork
 from sharing.reader import UnitReader
+from sharing.scribe import Memo, Turn
 from sharing.units import Unit, units_under
 from shot.linking import Object
 from world import World
@@ -36,7 +38,7 @@ def _affordable_assistants(world: World) -> int:
     return int(min(world.context.request.threads, world.context.stage.memory.spare() // LEAST_MEMORY - 1))
 
 
-def _stretches_of(units: list[Unit]) -> list[list[Unit]]:
+def _stretches_of(units: list[Unit], memos: dict[str, Memo]) -> list[list[Unit]]:
     """A stretch is as many consecutive units as are worth giving to an assistant at once."""
     stretches: list[list[Unit]] = []
     weight = STRETCH_WEIGHT
@@ -45,17 +47,19 @@ def _stretches_of(units: list[Unit]) -> list[list[Unit]]:
             stretches.append([])
             weight = 0
         stretches[-1].append(unit)
-        weight += PAYLOAD_WEIGHT if unit.is_payload else len(unit.stops)
+        if unit.name not in memos:
+            weight += PAYLOAD_WEIGHT if unit.is_payload else len(unit.stops)
     return stretches
 
 
 class Crew:
-    """Reads the units under one prim. Its assistants take stretches of them in rotation."""
+    """Reads the units under one prim. Its assistants take stretches of them in rotation, and leave out those that have memos."""
 
     def __init__(self, world: World, descent: Descent, units: list[Unit]) -> None:
         self._world = world
         self._stage = world.context.stage
-        self._stretches = _stretches_of(units)
+        self._memos = world.memos.find(units) if world.memos else {}
+        self._stretches = _stretches_of(units, self._memos)
         self._descent = descent
         self._reader = UnitReader(world, descent, world.add)
         self._next = 0
@@ -68,7 +72,9 @@ class Crew:
             size //= 2
         for stretch in self._stretches[self._next :]:
             for unit in stretch:  # A payload that turns out to be large gets assistants of its own.
-                self._reader.read(unit, lambda inner: Crew(self._world, self._descent, inner).walk())
+                if not self._take_memo(unit):
+                    self._reader.read(unit, lambda inner: Crew(self._world, self._descent, inner).walk())
+            self._send_memos()
 
     def _walk_with(self, size: int) -> None:
         """It stops early if an assistant fails, which most often means that its share of the memory is too small."""
@@ -93,9 +99,10 @@ class Crew:
             self._stage.memory.confine(memory - COPIED_MEMORY)
             assistant = Assistant(self._world, self._descent, questions)
             for stretch in self._stretches[first::step]:
-                reports.send(assistant.read(stretch))
+                reports.send(assistant.read([unit for unit in stretch if unit.name not in self._memos]))
 
         if first < len(self._stretches):
+            self._send_memos()  # Or the fork would too.
             self._forks[first] = Fork(assist)
 
     def _answer_from(self, fork: Fork) -> tuple[list[Report], Turn] | None:
@@ -113,18 +120,42 @@ class Crew:
     def _take(self, stretch: list[Unit], reports: list[Report], checked_files: Turn) -> bool:
         """Returns whether their assistant may go on. It may not if it gave some file a name that an earlier unit has taken."""
         agrees = True
-        for unit, report in zip(stretch, reports, strict=True):
-            if agrees:
-                self._world.context.before_naming(report.findings.claims)
-                agrees = self._stage.names.adopt(report.findings.claims.values())
+        unread = iter(reports)
+        for unit in stretch:
+            if unit.name in self._memos:
+                if not self._take_memo(unit):
+                    self._reader.read(unit)
+                continue
+            report = next(unread)
+            agrees = agrees and self._adopt_names(report.findings)
             if agrees and report.turns is not None:
-                self._stage.findings.merge(report.findings)
-                for turn in report.turns:
-                    self._take_turn(turn)
+                self._take_reading(report.findings, report.turns)
             else:
                 self._reader.read(unit)
         self._take_turn(checked_files)
+        self._send_memos()
         return agrees
+
+    def _take_memo(self, unit: Unit) -> bool:
+        """Returns whether it has one that gives files the names which they get now."""
+        if not (self._world.memos and (memo := self._memos.get(unit.name)) and self._adopt_names(memo.findings)):
+            return False
+        self._take_reading(memo.findings, self._world.memos.replay(memo))
+        return True
+
+    def _adopt_names(self, findings: Findings) -> bool:
+        self._world.context.before_naming(findings.claims)
+        return self._stage.names.adopt(findings.claims.values())
+
+    def _take_reading(self, findings: Findings, turns: list[Turn]) -> None:
+        self._stage.findings.merge(findings)
+        self._stage.findings.is_fickle = True  # The scribe does not see these records, so the unit around them gets no memo.
+        for turn in turns:
+            self._take_turn(turn)
+
+    def _send_memos(self) -> None:
+        if scribe := self._world.context.stream.scribe:
+            scribe.send()
 
     def _take_turn(self, turn: Turn) -> None:
         outlet, writer = self._world.context.stream.outlet, self._world.writer
@@ -133,6 +164,5 @@ class Crew:
             outlet.put(shared, [record])
         for name, path, rest in turn.objects:
             writer.objects.setdefault(name, Object(Sdf.Path(path), *rest))
-        writer.overrides.update(turn.overrides)
         if turn.handed_back and (found := self._descent.to(Sdf.Path(turn.handed_back))):
             self._world.add(*found)

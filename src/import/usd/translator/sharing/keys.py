@@ -1,78 +1,105 @@
 """A unit's key, which changes whenever the unit's records may. See journal/stage-units.md."""
 
-import dataclasses
 import functools
-import os
+import pathlib
+from typing import NamedTuple
 
+import pxr
 from pxr import Ar, Sdf
 
+from composition.changes import stamp_of, tiles_for
+from composition.materialx_documents import studio_files
 from context import Context
 from findings import Findings
+from sharing.opinions import Opinions, Place, metadata_of
 from sharing.units import Unit
 from stream import digest
+
+# Only what varies depends on these, or only the shot does. So many shots can share the units of one set.
+OF_THE_SHOT = ("startTimeCode", "endTimeCode", "renderSettingsPrimPath", "documentation")
+
+
+class Key(NamedTuple):
+    value: str
+    # What each of the stage's own layers says about the unit, by the layer's version. It saves looking again.
+    opinions: dict[str, str]
 
 
 class UnitKeys:
     """A key is made from what a reading of the unit needed, and loads no payload. So it can be made again, from the
-    findings of an earlier reading, to tell whether that reading still holds."""
+    findings of an earlier reading, to tell whether that reading still holds. It leaves out the shutter."""
 
     def __init__(self, context: Context, settings: object) -> None:
         """`settings` has whatever the render settings decide about the walk, as JSON values."""
         self._context = context
         self._settings = settings
-        self._opinions: dict[tuple[Sdf.Path, bool], str] = {}
+        self._resolved: dict[tuple[str, str], str] = {}
 
-    def of(self, unit: Unit, findings: Findings) -> str:
-        context = self._context
-        places = {(stop.path, stop.is_whole) for stop in unit.stops}
-        places |= {(path.GetPrimPath(), not path.IsPropertyPath()) for path in map(Sdf.Path, findings.needs)}
-        places |= {(above, False) for path, _ in places for above in path.GetPrefixes()}
-        return digest(
+    def slot_of(self, unit: Unit) -> str:
+        """Names the unit among those of all stages, whatever is edited in it."""
+        prim = self._context.stage.usd.GetPrimAtPath(unit.stops[0].path)
+        if prim.HasPayload():  # Its own layers are among the specs only once it is loaded.
+            definers = (spec for spec in prim.GetPrimStack() if spec.hasPayloads)
+        else:
+            definers = (spec for spec in reversed(prim.GetPrimStack()) if spec.specifier != Sdf.SpecifierOver)
+        return digest(self._of_stage, unit.paths, next((spec.layer.realPath for spec in definers), ""), size=16)
+
+    def of(self, unit: Unit, findings: Findings, known: dict[str, str] | None = None) -> Key:
+        """`known` has the opinions of an earlier key of that unit, with those findings."""
+        opinions = {layer.version: (known or {}).get(layer.version) for layer in self._layers}
+        if unknown := [layer for layer in self._layers if opinions[layer.version] is None]:
+            roots = {path.split("/", 2)[1].partition(".")[0] for path in (*unit.paths.split(), *findings.needs) if path[0] == "/"}
+            places = functools.cache(lambda: _places_of(unit, findings))
+            opinions |= {layer.version: layer.about(*places()) if "" in roots or layer.has_any_of(roots) else "" for layer in unknown}
+        stage = self._context.stage.usd
+        value = digest(
             self._of_stage,
-            [str(stop.path) for stop in unit.stops],
-            [(str(path), self._opinions_at(path, is_whole)) for path, is_whole in sorted(places)],
-            [(file, _stamp_of(file)) for file in sorted(findings.files)],
-            findings.is_animated and context.time.GetValue(),
-            findings.uses_shutter and repr(context.shutter()),
+            unit.paths,
+            list(filter(None, opinions.values())),
+            [(file, stamp_of(file)) for file in sorted(findings.files)],
+            [self._resolve(*search) for search in sorted(findings.searches)],
+            [tiles_for(*search) for search in sorted(findings.tile_sets)],
+            findings.is_animated and (self._context.time.GetValue(), stage.GetStartTimeCode(), stage.GetEndTimeCode()),
         )
+        return Key(value, {version: said or "" for version, said in opinions.items()})
+
+    def took_long(self, key: Key, earlier: Key) -> bool:
+        """Whether making a key again meant looking at a large layer."""
+        return any(layer.is_large and key.opinions[layer.version] and layer.version not in earlier.opinions for layer in self._layers)
 
     @functools.cached_property
     def _of_stage(self) -> str:
-        """What every unit depends on. The metadata of the stage's own layers are the opinions at the root."""
-        request = dataclasses.replace(self._context.request, frame=None, memory=0, threads=0)
-        return digest(dataclasses.asdict(request), self._settings, list(self._layers), self._opinions_at(Sdf.Path.absoluteRootPath, False))
+        """What every unit depends on. Ferry itself keeps the memos of its different builds apart."""
+        stage = self._context.stage.usd
+        wheels = sorted(path.name for path in pathlib.Path(pxr.__path__[0]).parent.glob("*.dist-info"))
+        relocates = [repr(layer.relocates) for layer in stage.GetLayerStack() if layer.HasRelocates()]
+        library = [(file, stamp_of(file)) for file in studio_files()]
+        return digest(self._context.request.variants, self._settings, metadata_of(stage.GetRootLayer(), OF_THE_SHOT), relocates, wheels, library)
 
     @functools.cached_property
-    def _layers(self) -> dict[str, Sdf.Layer]:
-        """The stage's own layers as their files have them, since the translator changes some in memory."""
-        layers = self._context.stage.usd.GetLayerStack(includeSessionLayers=False)
-        return {one.identifier: Sdf.Layer.OpenAsAnonymous(one.identifier) if one.dirty else one for one in layers if not one.anonymous}
+    def _layers(self) -> list[Opinions]:
+        stage = self._context.stage
+        layers = stage.usd.GetLayerStack(includeSessionLayers=False)
+        return [Opinions(stage.usd, layer, stage.files_of(layer), self._context.request.scratch or None) for layer in layers]
 
-    def _opinions_at(self, path: Sdf.Path, is_whole: bool) -> str:
-        if (path, is_whole) not in self._opinions:
-            texts = [_text_of(layer, path, is_whole) for layer in self._layers.values()]
-            self._opinions[path, is_whole] = digest(texts)
-        return self._opinions[path, is_whole]
-
-
-def _text_of(layer: Sdf.Layer, path: Sdf.Path, is_whole: bool) -> str:
-    """Returns what a layer says about a prim, with its variants. The prim's children count only if it `is_whole`."""
-    if not layer.GetPrimAtPath(path):
-        return ""
-    copy = Sdf.Layer.CreateAnonymous()
-    Sdf.CreatePrimInLayer(copy, path)
-    if is_whole:
-        Sdf.CopySpec(layer, path, copy, path)
-    else:
-        Sdf.CopySpec(layer, path, copy, path, lambda *_: True, lambda field, _, parent, *__: (field, parent) != ("primChildren", path))
-        if path.IsPrimPath() and copy.GetPrimAtPath(path).IsInert():  # An empty `over` only leads to an edit further down.
-            return ""
-    return str(copy.ExportToString())
+    def _resolve(self, name: str, user: str) -> str:
+        if (name, user) not in self._resolved:
+            resolver = Ar.GetResolver()
+            with Ar.ResolverContextBinder(self._context.stage.usd.GetPathResolverContext()):
+                self._resolved[name, user] = resolver.Resolve(resolver.CreateIdentifier(name, Ar.ResolvedPath(user))).GetPathString()
+        return self._resolved[name, user]
 
 
-def _stamp_of(file: str) -> tuple[int, int, int] | None:
-    try:
-        status = os.stat(Ar.SplitPackageRelativePathOuter(file)[0])
-    except OSError:
-        return None
-    return status.st_size, status.st_mtime_ns, status.st_ctime_ns
+def _places_of(unit: Unit, findings: Findings) -> tuple[list[Place], list[Place]]:
+    """Those of the unit's own prims, and those that other units may depend on too: its needs, and all that is above."""
+    own = {stop.path: stop.is_whole for stop in unit.stops}
+    needs = {(path.GetPrimPath(), not path.IsPropertyPath()) for path in map(Sdf.Path, findings.needs)}
+    needs |= {(above, False) for path in {path.GetParentPath() for path in (*own, *dict(needs))} for above in path.GetPrefixes()}
+    wholes = {path for path, is_whole in (*own.items(), *needs) if is_whole}
+
+    def is_covered(path: Sdf.Path, is_whole: bool) -> bool:
+        if own.get(path) or (not is_whole and (path in own or path in wholes)):
+            return True
+        return not wholes.isdisjoint(path.GetPrefixes()[:-1])
+
+    return list(own.items()), sorted(place for place in needs if not is_covered(*place))

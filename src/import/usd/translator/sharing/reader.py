@@ -1,5 +1,6 @@
 """The reading of one unit, which is the same in the translator and in its assistants."""
 
+import contextlib
 import itertools
 from collections.abc import Callable
 
@@ -9,6 +10,7 @@ from composition.traversal import Scope
 from findings import Findings
 from sharing.descent import Descent
 from sharing.units import Reach, Unit, units_under
+from stream import digest
 from world import World
 
 
@@ -25,7 +27,8 @@ class UnitReader:
     def read(self, unit: Unit, read_inner: Callable[[list[Unit]], None] | None = None) -> Findings:
         """Returns the unit's findings, which include those of the units within it. `read_inner` may share those out."""
         stage, traversal = self._context.stage, self._traversal
-        with stage.notebook.apart() as findings:
+        scribe = self._context.stream.scribe
+        with stage.notebook.apart() as findings, scribe.following(unit, findings) if scribe else contextlib.nullcontext():
             for (_, reach), stops in itertools.groupby(unit.stops, lambda stop: (stop.path.GetParentPath(), stop.reach)):
                 paths = [stop.path for stop in stops]
                 if reach is Reach.PLAIN_WALK:
@@ -58,7 +61,7 @@ class UnitReader:
             "unit",
             name=unit.name,
             stops={str(stop.path): stop.is_whole for stop in unit.stops},
-            key_of_unit=self._keys.of(unit, findings),
+            key_of_unit=digest(self._keys.of(unit, findings).value, findings.uses_shutter and repr(self._context.shutter())),
             names=[(label, number) for _, label, number in findings.claims.values()],
             files=sorted(findings.files),
             needs=sorted(path for path in findings.needs if whole.isdisjoint(Sdf.Path(path).GetPrefixes())),

@@ -2,6 +2,7 @@
 
 import dataclasses
 import enum
+import functools
 import zlib
 
 from pxr import Sdf, Usd, UsdGeom, UsdShade, UsdSkel
@@ -32,7 +33,7 @@ class Stop:
         return self.reach is not Reach.LATER_STOPS
 
 
-@dataclasses.dataclass(frozen=True, slots=True)
+@dataclasses.dataclass(frozen=True)
 class Unit:
     """A payload, or a run of siblings with what is under them. What a payload or a root of skeletons holds is divided
     into further units, which lie within this one."""
@@ -44,6 +45,10 @@ class Unit:
     def name(self) -> str:
         """The path of its first prim, which no other unit has."""
         return str(self.stops[0].path)
+
+    @functools.cached_property
+    def paths(self) -> str:
+        return " ".join([stop.path.pathString for stop in self.stops])
 
 
 def units_under(root: Usd.Prim) -> list[Unit]:

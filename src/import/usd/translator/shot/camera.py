@@ -75,7 +75,10 @@ class Framing:
 
     def offer_within(self, instance: Usd.Prim) -> bool:
         """One that the walk has met. Returns whether it has the first camera in any that the walk draws."""
-        if self._has_met_instanced or not (firsts := self._instanced.firsts_in(instance)):
+        if not (firsts := self._instanced.firsts_in(instance)):
+            return False
+        self._context.findings.is_fickle = True  # Whether it is the first depends on all earlier units.
+        if self._has_met_instanced:
             return False
         if True in firsts:
             self.offer(instance.GetPrimAtPath(firsts[True]))

@@ -44,6 +44,7 @@ class Namesakes:
             for some in passed:
                 some.clear = len(some.paths)
             return
+        self._context.findings.is_fickle = True
         for one in self._read_in_a_fork([path for some in passed for path in some.take()]):
             names.is_first(one, one.label)
 

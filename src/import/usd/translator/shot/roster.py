@@ -49,6 +49,7 @@ class Roster:
         self._settings = settings
         self._boxes = FirstBoxes(context.stage.usd.GetStartTimeCode(), settings.purposes)
         self._prototypes: dict[Sdf.Path, Contents] = {}
+        self._varying: dict[Sdf.Path, bool] = {}  # By prototype.
         self._instanced = InstancedCameras(settings.purposes)
         self._hidden_assets: dict[tuple[str, str], tuple[Contents, dict[bool, Sdf.Path]]] = {}  # With their cameras.
         self._assets: dict[str, StillAsset | None] = {}  # None stands for one that has been met, and is not recorded.
@@ -62,6 +63,9 @@ class Roster:
             if is_animated(self._context, prim, scope) or self._has_changing_prototypes(prim):
                 self._context.findings.hidden.add(str(prim.GetPath()))
         elif prim.IsInstance():
+            # Whether the whole stage is animated must not decide what a memo has.
+            findings = self._context.findings
+            findings.is_fickle |= bool(self._context.stream.scribe) and not findings.is_animated and self._any_part_varies(prim.GetPrototype())
             if self._stage.is_animated and (self._of_instance(prim).varies or is_animated(self._context, prim, scope)):
                 self._write(prim, self._with_box(self._of_instance(prim), prim.GetPrototype()))
         elif self._stage.is_animated and _is_seen(prim) and is_animated(self._context, prim, scope):
@@ -140,6 +144,11 @@ class Roster:
     def _at(self, path: Sdf.Path) -> Usd.Prim:
         return self._stage.usd.GetPrimAtPath(path)
 
+    def _any_part_varies(self, prototype: Usd.Prim) -> bool:
+        if (root := prototype.GetPath()) not in self._varying:
+            self._varying[root] = any(map(_varies, _showing_under(prototype)))
+        return self._varying[root]
+
     def _has_changing_prototypes(self, instancer: Usd.Prim) -> bool:
         roots = filter(None, map(self._at, UsdGeom.PointInstancer(instancer).GetPrototypesRel().GetForwardedTargets()))
         return any(prim.HasPayload() or _varies(prim) for root in roots for prim in distinct_prims(root))
@@ -158,7 +167,7 @@ class Roster:
         if (root := instance.GetPrototype().GetPath()) not in self._prototypes:
             prims = list(_showing_under(instance.GetPrototype()))
             found = self._prototypes[root] = self._contents_of(prims)
-            found.varies = any(map(_varies, prims))
+            found.varies = self._any_part_varies(instance.GetPrototype())
             found.lights = {(path.removeprefix(str(root)), group, is_nested) for path, group, is_nested in found.lights}
             found.parts |= _parts_among(prims, root) if found.parts else set()
         return self._prototypes[root]
@@ -213,6 +222,7 @@ class Roster:
 
     def _write(self, prim: Usd.Prim, contents: Contents) -> None:
         path = str(prim.GetPath())
+        self._context.findings.is_fickle |= contents.may_glow  # Each time of a glow is written only once.
         self._context.findings.has_lamp |= self._shows_a_lamp(prim, contents)
         if prim.IsA(UsdGeom.PointInstancer):
             lights = [(name, f"{path}#", group) for name, group, _ in contents.lights]

@@ -1,0 +1,87 @@
+# Reading only the units that have changed
+
+**Topic:** Importing and baking. **Question:** How does a push of a USD stage cost only what an edit changed? **Answer:** It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. **Key number:** KEYNUMBER
+
+**Decision.** A push leaves a memo of each [unit](stage-units.md) in the farm's cache. A memo has no geometry, only a digest of each mesh. The plan knows groups of meshes by those digests,
+and the translator is run again for any that the plan needs.
+**Date:** 2027-01-10. **Status:** in use. `ferry bake`, `render` and `info` use no memo, so they remain the oracle.
+
+Paths on this page are under `src/import/usd/`.
+
+## The problem
+
+All of a stage's geometry was in the plan's root file, which has no stamp. So every push translated the whole stage, up to four times if it did not fit a quarter of `--memory`,
+and surveyed, sampled and hashed every triangle. The same triangles as 10,002 PLY files took 1.7 s to push with a new light, and as USD 31 to 41 s.
+
+## The design
+
+**A memo** (`translator/sharing/scribe.py`) has a unit's key, its findings, its objects, and its records but for geometry. Lights and cameras are in it only as paths, and are read each time.
+Its **slot** in the cache is named by the unit's paths and the layer that defines its first prim. Neither depends on the root file, so lighters' own stages find a publisher's memos.
+
+**Materials and prototypes** are written only for their first user. So each one's records are a **bundle**, stored once under their hash, and the keys of those that a unit uses are one of its findings.
+The shot's overrides of materials and the warnings, which were also given only once, became findings too.
+
+**Geometry** goes from whichever process reads it straight to a file of that process's own, and no longer through the translator's parent and its pipe. The stream has a stub with the record's digest.
+`stubs.cpp` cuts the stubs into groups by a hash of their paths, so the groups do not depend on who read what, and several readers agree on them. A group is a `MeshSource`, which may now have several
+materials, be animated, and lie in several spaces of a wide scene. A unit that is read again and gives the same digests therefore costs the plan nothing.
+
+**Fetching.** When the plan needs a group that came from memos, such as the neighbours of a moved asset, the translator runs again with a list of digests, and passes over the memos that have them.
+The plan announces all the files of a step before it reads any, so a step costs at most one such run. A digest that does not come again means that the stage has changed meanwhile.
+
+**Sharing.** An artist's entries in the farm's caches are under keys that no other artist can make. Operators now write under one common name, and an artist who has no entry of their own gets the operators'.
+That holds for memos, summaries and receipts. A memo is unpickled with a list of six classes.
+
+## What keeps a memo from going stale
+
+| What may change | What notices |
+|---|---|
+| One of the stage's own layers | A digest of what it says at the unit's prims, above them and at its needs. The specs are exported as a binary layer, which is exact for every type. A memo has each layer's stamp with that digest, so only a layer that was saved is looked at. |
+| The order, offsets or metadata of those layers | They are part of each digest. A layer that says nothing about a unit is left out of its key. |
+| A layer that an arc brings in, a clip, an image, a grid or a MaterialX file | Its stamp. A file that was written after the translator began gets a stamp that never comes again. |
+| The arcs above an inner prim that a reference names | The prim's expanded index, which has the nodes that USD drops |
+| A name that USD searches for | The name is resolved again |
+| A UDIM set gains a tile | The tiles are listed again |
+| The frame, the stage's range and the shutter | They count only if the unit used them |
+| A name that an earlier unit takes or gives up | `Names.adopt`, as for an assistant's report |
+| Ferry, the wheels, a studio's MaterialX library, `--variant`, purposes, the colour space, relocates, the root's units and variables | They are part of every slot's name |
+| Anything else | The unit is **fickle**, and gets no memo |
+
+A unit is fickle if it met a refusal, a complaint or an error of composition, even through a material that another unit read. So is one that has a prim which only other frames show, an idle prototype,
+a stray override, an animated material, an animated prim that may glow, or a camera in an instance. In each of those cases the translator says something only once, or looks at prims without noting it.
+Making such a unit fickle took one line each, and costs only that unit's reading.
+
+`tests/system/usd/test_usd_memos.py` has 43 cases of composition, each twice, and some 70 kinds of edit. It makes each edit, and then seeded random ones at random frames, with and without assistants.
+After each, the pushed scene's id and its warnings must equal those of a fresh bake.
+
+## The figures
+
+FIGURES
+
+## The options that lost
+
+None of these was built.
+
+| Option | Why it lost |
+|---|---|
+| Memos that have the geometry, on the client's disk | A lighter on another machine would pay for a first reading, and the cache would be as large as the set. |
+| One list of memos for a whole stage | It would be named by the root file, which is each lighter's own. |
+| A slot that is named by the unit's opinions | The parent would have to digest every layer, alone, before any assistant could start. |
+| A source for each mesh, as for PLY files | `small` would have 50,000, each with three entries in the cache. |
+| A source for each unit | An assistant that runs short of memory hands prims back, so two readers could cut the same stage differently. |
+| A translator that stays alive to serve fetches | What it has loaded for hidden prims is not fit to be drawn, and a second run is the same code as the first. |
+| Opening the stage with a population mask | It would spare composing the unchanged prims, which is most of what an edit of `small` now costs. But a masked prim is silently absent for every search outside the units. |
+
+## Wrong guesses
+
+- The first fetch passed over a payload's memo, and then took the memos of the units within that payload, so the mesh never came.
+- Starting the translator was taken for the cost of loading USD. Most of it was Python compiling the translator, since it keeps no bytecode from a zip file. The archive now has bytecode.
+
+## What is left
+
+- **An edit still costs time in proportion to the stage,** though far less: composing the prims that are not in payloads, checking each memo, and the plan's summaries. A memo of the whole description
+  of the scene, under the hash that readers meet on, would spare the plan when only the shot differs.
+- **A change to a material's values bakes that material's geometry again.** A triangle's id hashes its material, and regions hold their materials, so sparing that needs a new format of region.
+- **Several readers each translate every changed unit,** and each spools all of it. They could translate shares, and take each other's memos.
+- Instances, glowing meshes and meshes with tables of primvars are still in the plan's root. A unit with more than 4 MB of those is read at every push.
+- A payload that has one fickle unit within it has no memo itself, and an assistant that reads it does not look for the memos of its other units.
+- With `--variant`, the set that a payload offers is a finding of whichever unit loaded that payload. If an edit takes that unit's need away, a push may wrongly say that the stage has no such set.

@@ -1,0 +1,69 @@
+#include "import/usd/translator_process.h"
+
+#include <sys/wait.h>
+#include <tbb/task_arena.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/system/installation.h"
+
+namespace ferry {
+
+// The folder translator/ as a zip file, which Python can run. The build makes it.
+ByteView usd_translator_archive();
+
+namespace usd {
+namespace {
+
+constexpr int kArchiveDescriptor = 3;
+
+}  // namespace
+
+nlohmann::json request_for(const std::filesystem::path& path, const ImportOptions& options,
+                           uint64_t memory) {
+  nlohmann::json request = {{"variants", options.variants},
+                            {"camera", options.camera},
+                            {"file", path.string()},
+                            {"memory", memory},
+                            {"threads", tbb::this_task_arena::max_concurrency()}};
+  if (options.frame) request["frame"] = *options.frame;
+  if (options.shutter) request["shutter"] = *options.shutter;
+  if (options.needs_vectors) request["needs_vectors"] = true;
+  if (options.forgoes_vectors) request["forgoes_vectors"] = true;
+  return request;
+}
+
+TranslatorProcess::TranslatorProcess(const nlohmann::json& request, std::string file)
+    : file_(std::move(file)) {
+  const std::filesystem::path python = wheel_environment("usd") / "bin/python";
+  File archive = create_file_in_memory("translator");
+  archive.write_at(0, usd_translator_archive());
+  // With -I, a studio's PYTHONPATH cannot bring in another version of the library.
+  child_.emplace(
+      std::vector<std::string>{
+          python, "-I", fmt::format("/proc/self/fd/{}", kArchiveDescriptor),
+          request.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace)},
+      std::map<int, const File*>{{STDIN_FILENO, &answers_.first},
+                                 {STDOUT_FILENO, &*records_.second},
+                                 {kArchiveDescriptor, &archive}});
+  records_.second.reset();
+}
+
+// An answer is shorter than PIPE_BUF, so it is written whole and at once.
+void TranslatorProcess::reply(std::string_view line) const {
+  if (write(answers_.second.descriptor(), line.data(), line.size()) < 0)
+    throw Failure("{}: cannot write to the USD translator", file_);
+}
+
+void TranslatorProcess::explain_early_end() {
+  const int status = child_->wait();
+  if (!WIFSIGNALED(status)) throw Failure("{}: the USD translator failed", file_);
+  const int signal = WTERMSIG(status);
+  if (signal == SIGSEGV || signal == SIGBUS || signal == SIGABRT)
+    throw BadInput("{}: USD's library crashed on it, so one of its layers may be damaged", file_);
+  throw Failure("{}: the USD translator was ended by signal {}", file_, signal);
+}
+
+}  // namespace usd
+}  // namespace ferry
