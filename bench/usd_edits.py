@@ -19,7 +19,7 @@ import time
 ROOT = pathlib.Path(__file__).resolve().parents[1]
 sys.path.append(str(ROOT / "tests/system"))
 
-from local_farm import LocalFarm  # noqa: E402
+from local_farm import LocalFarm
 
 LIGHT = 'over "lights" {{\n over "key" {{\n float inputs:intensity = {}\n }}\n}}\n'
 MATERIAL = 'over "looks" {\n over "hero" {\n over "surface" {\n color3f inputs:diffuseColor = (1, 0, 0)\n }\n }\n}\n'
@@ -54,7 +54,7 @@ def measure(stage: pathlib.Path, farm: LocalFarm, options: argparse.Namespace) -
         source = [str(stage), "--time", str(frame)]
         own = ["--memory", options.memory] if command == "push" else ["--resolution", "32x18", "--spp", "1", "--detach"]
         start, client, workers = time.monotonic(), children_cpu(), sum(farm.cpu_seconds().values())
-        done = subprocess.run([options.ferry, command, *source, *own, "--farm", farm.file], capture_output=True, text=True)
+        done = subprocess.run([options.ferry, command, *source, *own, "--farm", farm.file], check=False, capture_output=True, text=True)
         if done.returncode:
             sys.exit(done.stderr)
         figures.append(f"{name} {time.monotonic() - start:.2f} ({children_cpu() - client:.0f}+{sum(farm.cpu_seconds().values()) - workers:.0f})")

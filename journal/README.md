@@ -58,6 +58,7 @@ the commits that it cites.
 | [admission](admission.md) | Whose job is refused when the farm is full? | An artist may take more only while holding less than is free. | One artist gets half of the queue at most |
 | [drafts-beside-a-final](drafts-beside-a-final.md) † | Why was a draft slow beside a final? | Replicas followed the final's rays. They now follow the first job in line. | Five small jobs in 10 to 12 s, down from 14 to 15 |
 | [fair-share](fair-share.md) † | In what order do artists' jobs run? | By fair queueing, with a head start for a job that is near its goal. | First previews in 1.1 s at p95, down from 26.3 |
+| [host-scenes](host-scenes.md) | How does a frame keep the workers' replicas and hits when a light is edited in the source file? | The leader traces it on the oldest scene that differs only in its shots. | One field in a scene's record, and none in a job's |
 | [job-stages](job-stages.md) | How does a job trace more than one film? | In stages, one at a time. A stage has its own number on the workers, and no record. | A first picture after 0.3 s in place of 9.1 s, on 48 simulated workers that start cold |
 | [overloaded-farm-symptoms](overloaded-farm-symptoms.md) | Why were submits slow, and a job still, after a freeze? | A submit waited for a frozen worker, and now asks another. The job was queued behind thirty others. | 4 s at worst to acknowledge |
 | [several-scenes](several-scenes.md) † | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
@@ -199,6 +200,7 @@ the commits that it cites.
 | [unread-controls](unread-controls.md) | Which of other renderers' controls are refused? | All that nothing has read, unless they are known to be harmless. | - |
 | [unread-inputs-and-schemas](unread-inputs-and-schemas.md) | How are a shader's unread inputs and a prim's unknown schemas found? | A network records what its readers ask for, and a test has a verdict on each of USD's schemas. | 1,877 of 2,357 public files render with no `--allow`, against 1,845 |
 | [up-axis](up-axis.md) | How do a shot's defaults follow a Z-up stage? | They are settled as the shot is laid, by an axis that the scene stores or implies. | - |
+| [usd-memos](usd-memos.md) | How does a push of a USD stage cost only what an edit changed? | It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. | KEYNUMBER |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [volumes](volumes.md) † | How is a grid cut among workers without changing a bit? | A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. | A cloud in 0.17 of Cycles' time |
 

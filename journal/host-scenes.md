@@ -1,6 +1,6 @@
 # Tracing an edited scene on the one that the workers have
 
-**Topic:** The main job. **Question:** How does a frame keep the workers' replicas and hits when a light is edited in the source file? **Answer:** The leader traces it on the oldest scene that differs only in its shots. **Key number:** One field in a scene's record, and none in a job's
+**Topic:** Sharing the farm. **Question:** How does a frame keep the workers' replicas and hits when a light is edited in the source file? **Answer:** The leader traces it on the oldest scene that differs only in its shots. **Key number:** One field in a scene's record, and none in a job's
 
 **Decision.** A scene's record has the id of its body, which is all of its index but the shots and their images. Jobs are traced on the oldest scene with that body that the workers have.
 **Date:** 2027-01-10. **Status:** in use.

@@ -74,7 +74,7 @@ None of these was built.
 ## Wrong guesses
 
 - The first fetch passed over a payload's memo, and then took the memos of the units within that payload, so the mesh never came.
-- Starting the translator was taken for the cost of loading USD. Most of it was Python compiling the translator, since it keeps no bytecode from a zip file. The archive now has bytecode.
+- Starting the translator was taken for the cost of loading USD. About half was Python compiling the translator, since it keeps no bytecode from a zip file. The archive now has bytecode.
 
 ## What is left
 
