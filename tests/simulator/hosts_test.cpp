@@ -25,9 +25,10 @@ class HostedJobs : public CalmFarm {
   Artist& begin_on_the_twin() {
     EXPECT_TRUE(finishes(order(first_), 60s));
     Artist& artist = order(twin_);
-    EXPECT_TRUE(run_until([&] { return job_.job() == 2 && job_.progress() > 0; }, 60s));
-    EXPECT_EQ(job_.state(), pb::JobInfo::RUNNING);
-    EXPECT_EQ(job_.scene(), twin_.index->id().hex());
+    const auto is_under_way = [&] {
+      return job_.scene() == twin_.index->id().hex() && job_.state() == pb::JobInfo::RUNNING;
+    };
+    EXPECT_TRUE(run_until(is_under_way, 60s));
     return artist;
   }
 
@@ -51,7 +52,7 @@ TEST_F(HostedJobs, GoOnIfTheirHostIsRemovedAndAWorkerLost) {
   const Artist& artist = begin_on_the_twin();
   pb::ApiRequest request;
   request.mutable_remove()->set_scene(first_.index->id().hex());
-  request.mutable_remove()->add_jobs(1);
+  request.mutable_remove()->add_jobs(orders_.front().job);
   ask(request);
   farm_.lose(worker(1));
   restart_coordinators([] {});
