@@ -47,6 +47,12 @@ def made_stage(name: str, options: argparse.Namespace) -> pathlib.Path:
     return folder / "shot.usda"
 
 
+def start_reader(line: list[object], number: int, options: argparse.Namespace) -> subprocess.Popen[bytes]:
+    first = max(os.sched_getaffinity(0)) + 1 + (number - 1) * options.cores
+    pinned = ["taskset", "-c", f"{first}-{first + options.cores - 1}", *map(str, line), "--reader", f"{number}/{options.readers}"]
+    return subprocess.Popen(pinned, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
+
+
 def measure(stage: pathlib.Path, farm: LocalFarm, options: argparse.Namespace) -> list[str]:
     figures = []
     for name, command, frame, edits in (step for step in STEPS if step[0] in options.steps):
@@ -54,7 +60,11 @@ def measure(stage: pathlib.Path, farm: LocalFarm, options: argparse.Namespace) -
         source = [str(stage), "--time", str(frame)]
         own = ["--memory", options.memory] if command == "push" else ["--resolution", "32x18", "--spp", "1", "--detach"]
         start, client, workers = time.monotonic(), children_cpu(), sum(farm.cpu_seconds().values())
-        done = subprocess.run([options.ferry, command, *source, *own, "--farm", farm.file], check=False, capture_output=True, text=True)
+        line = [options.ferry, command, *source, *own, "--farm", farm.file]
+        others = [start_reader(line, number, options) for number in range(1, options.readers) if command == "push"]
+        done = subprocess.run([*line, *["--reader", f"0/{options.readers}"] * bool(others)], check=False, capture_output=True, text=True)
+        if any(other.wait() for other in others):
+            sys.exit("another reader has failed")
         if done.returncode:
             sys.exit(done.stderr)
         figures.append(f"{name} {time.monotonic() - start:.2f} ({children_cpu() - client:.0f}+{sum(farm.cpu_seconds().values()) - workers:.0f})")
@@ -74,6 +84,7 @@ def main() -> None:
     parser.add_argument("--stages", type=pathlib.Path, required=True, help="a folder that keeps them for the next run")
     parser.add_argument("--cores", type=int, default=5)
     parser.add_argument("--first-core", type=int, default=0, help="so that several runs can go side by side")
+    parser.add_argument("--readers", type=int, default=1, help="of each push; each further one has the next --cores cores")
     parser.add_argument("--memory", default="10GB", help="of each push")
     parser.add_argument("--steps", nargs="+", default=[step[0] for step in STEPS])
     parser.add_argument("--check", action="store_true")

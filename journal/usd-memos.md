@@ -50,7 +50,7 @@ A unit is fickle if it met a refusal, a complaint or an error of composition, ev
 a stray override, an animated material, an animated prim that may glow, or a camera in an instance. In each of those cases the translator says something only once, or looks at prims without noting it.
 Making such a unit fickle took one line each, and costs only that unit's reading.
 
-`tests/system/usd/test_usd_memos.py` has 43 cases of composition, each twice, and some 70 kinds of edit. It makes each edit, and then seeded random ones at random frames, with and without assistants.
+`tests/system/usd/test_usd_memos.py` has 44 cases of composition, each twice, and some 70 kinds of edit. It makes each edit, and then seeded random ones at random frames, with and without assistants.
 After each, the pushed scene's id and its warnings must equal those of a fresh bake.
 
 ## The figures
@@ -73,6 +73,7 @@ None of these was built.
 
 ## Wrong guesses
 
+- The searches for a MaterialX file and for its includes were not noted, so a file that came to hide one of those left a stale picture. A test of `ferry live` found that before the change was merged.
 - The first fetch passed over a payload's memo, and then took the memos of the units within that payload, so the mesh never came.
 - Starting the translator was taken for the cost of loading USD. About half was Python compiling the translator, since it keeps no bytecode from a zip file. The archive now has bytecode.
 

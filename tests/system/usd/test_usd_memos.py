@@ -10,7 +10,7 @@ import resource
 import signal
 
 from farm import FarmTest
-from test_usd_units import Studio, over, tint
+from test_usd_units import MTLX, Studio, over, tint
 from usd_stages import at, bound, glowing, material, prim, shader, square
 from usd_volumes import box, volume
 
@@ -82,6 +82,7 @@ class Show(MemoTest, Studio):
             "tiles": square("it", 0, 0, bound("/more/tiles"), uv_size=2),
             "searched": square("it", 0, 0, bound("/more/searched")),
             "searched_layer": prim("Xform", "it", metadata="references = @bench.usda@</bench>"),
+            "searched_document": square("it", 0, 0, bound("/more/document/Materials/tin")),
             "lost_image": square("it", 0, 0, bound("/more/lost")),
             "lost_layer": asset("crate"),
             "inner_prim": prim("Xform", "it", metadata="references = @./room.usda@</room/desk>"),
@@ -120,6 +121,12 @@ class Show(MemoTest, Studio):
         self.paint("west/face.png", 2)
         self.put("shelf/bench.usda", prim("Xform", "bench", square("seat")))
         self.appear("bench.usda", v("nearer layer") % 2, prim("Xform", "bench", square("seat", size=2)))
+        tin = '<xi:include href="alloy.mtlx"/><surfacematerial name="tin" type="material"><input name="surfaceshader" type="surfaceshader" nodename="{}"/></surfacematerial>'
+        alloy = '<standard_surface name="{}" type="surfaceshader"><input name="base" type="float" value="{}"/></standard_surface>'
+        self.put("shelf/tin.mtlx", MTLX.format(tin.format("dull")))
+        self.appear("tin.mtlx", v("nearer document") % 2, MTLX.format(tin.format("bright")))
+        self.put("store/alloy.mtlx", MTLX.format(alloy.format("dull", 0.1) + alloy.format("bright", 0.2)))
+        self.appear("show/alloy.mtlx", v("nearer include") % 2, MTLX.format(alloy.format("dull", 0.3) + alloy.format("bright", 0.4)))
         self.put("crate.usda", prim("Xform", "crate", square("side"), prim("Xform", "lid", metadata="references = @./lid.usda@</lid>")))
         self.appear("lid.usda", v("lost layer appears") % 2, square("lid"))
         self.put("room.usda", prim("Xform", "room", prim("Xform", "desk", square("top")), metadata="references = @./decor.usda@</decor>"))
@@ -135,6 +142,7 @@ class Show(MemoTest, Studio):
         self.put("lamp.usda", prim("Xform", "lamp", glowing("glow", (1 + v("glow"), 0, 0)), square("shade", 0, 0, bound("../glow")), square("foot", size=1 + v("lamp")), prim("SphereLight", "bulb")))
         strange = material("strange", "UsdPreviewSurface", "color3f diffuseColor <- noise.rgb", nodes=[shader("noise", "HouseNoise" if v("refusal") % 2 == 0 else "UsdPrimvarReader_float3")])
         looks = [textured("bumps", "./heights.png", "float displacement <- map.r"), textured("tiles", "./tile.<UDIM>.png"), textured("searched", "wood.png"), textured("lost", "./lost.png"), strange]
+        looks.append(prim("", "document", metadata="references = @tin.mtlx@</MaterialX>"))
         self.put("more.usda", prim("Scope", "more", *looks))
         growing = prim("Cube", "it", "double size.timeSamples = {0: 1, 9: 9}", specifier="over")
         first_goes = over("refused", metadata=f"active = {1 - v('first refusal goes') % 2}")
@@ -149,7 +157,7 @@ class Show(MemoTest, Studio):
             (self.folder / name).unlink()
 
     def assert_fresh(self, *options, **how):
-        environment = os.environ | {"FERRY_FARM": str(self.farm.file), "PXR_AR_DEFAULT_SEARCH_PATH": str(self.folder / "shelf")}
+        environment = os.environ | {"FERRY_FARM": str(self.farm.file), "PXR_AR_DEFAULT_SEARCH_PATH": os.pathsep.join(str(self.folder / name) for name in ("shelf", "show", "store"))}
         return super().assert_fresh(*ALLOW, *options, env=environment, **how)
 
     def edit_each(self, part, parts):

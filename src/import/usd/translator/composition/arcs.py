@@ -7,6 +7,7 @@ from typing import Any
 
 from pxr import Ar, Sdf, Usd
 
+from composition.materialx_documents import note_search
 from composition.materialx_layers import MaterialXLayers, is_materialx
 from composition.materialx_values import meters_per_unit_of
 
@@ -42,6 +43,7 @@ class ArcMender:
         if not (file := resolve(name)):
             return None
         if is_materialx(name):
+            note_search(file, name, user.realPath)
             return str(self._materialx.layer_for(file, meters_per_unit).identifier)
         return name if name != path else None
 

@@ -10,8 +10,9 @@ from xml.etree import ElementTree
 
 from pxr import Ar
 
-from composition.changes import note_missing, require_unchanged
+from composition.changes import is_searched_for, note_missing, require_unchanged
 from composition.materialx_xml import parse_document
+from findings import Findings
 from stream import StageError, blaming
 
 Element = Any  # One of MaterialX's. It is of use only while its document is held.
@@ -24,6 +25,7 @@ SEARCH_PATHS = ("PXR_MTLX_PLUGIN_SEARCH_PATHS", "PXR_MTLX_STDLIB_SEARCH_PATHS")
 HAS_NAMESAKE = "has namesake"  # The attribute of an element that hides a different one of the same name.
 
 _includes: dict[str, set[str]] = {}  # By the file that includes them.
+_searches: dict[str, set[tuple[str, str]]] = {}  # As in Findings, by the file that they found.
 
 
 def materialx() -> Any:
@@ -82,6 +84,19 @@ def files_of_document(path: str) -> set[str]:
     return {path}.union(*map(files_of_document, _includes.get(path, ()))) if path else set()
 
 
+def note_search(found: str, name: str, user: str) -> None:
+    """The file `user` has named a document, which USD has found."""
+    if is_searched_for(name):
+        _searches.setdefault(found, set()).add((name, user))
+
+
+def note_document(path: str, findings: Findings) -> None:
+    """Notes the files of a document that has been read, and the searches that led to them."""
+    for file in files_of_document(path):
+        findings.files.add(file)
+        findings.searches |= _searches.get(file, set())
+
+
 def child_named(scope: Element, name: str, user: Element) -> Element | None:
     """As an element means that name, which may be in a namespace. The library's own search would prefer a standard definition."""
     return scope.getChild(user.getQualifiedName(name)) or scope.getChild(name)
@@ -112,7 +127,8 @@ def _read(path: str, depth: int) -> Element:
         found = filter(None, (Ar.GetResolver().Resolve(place).GetPathString() for place in places))
         included = next(found, places[0])
         document.importLibrary(_read(included, depth + 1))
-        _includes.setdefault(path, set()).update((included, places[0]))  # A file that appears beside it would win.
+        _includes.setdefault(path, set()).add(included)
+        note_search(included, places[1], path)
     _copy(root, document)
     return document
 

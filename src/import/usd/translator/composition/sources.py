@@ -4,7 +4,7 @@ from pxr import Pcp, Sdf, Usd
 
 from composition.changes import is_searched_for
 from composition.clips import assets_of_clips, specs_with_clips
-from composition.materialx_documents import files_of_document
+from composition.materialx_documents import files_of_document, note_document
 from composition.materialx_layers import MaterialXLayers
 from findings import Findings
 
@@ -30,6 +30,7 @@ class Sources:
         if not prim.HasAuthoredMetadata("clips"):
             return
         users = [spec.layer.realPath for spec, _ in specs_with_clips(prim)]
+        findings.is_fickle |= any(is_searched_for(clips.get("templateAssetPath", "")) for clips in prim.GetMetadata("clips").values())
         for asset in assets_of_clips(prim):
             findings.is_fickle |= not asset.resolvedPath
             findings.files.update(filter(None, [asset.resolvedPath]))
@@ -58,7 +59,10 @@ class Sources:
                 continue
             findings.is_fickle |= bool(stack.localErrors)
             for layer in stack.layers:
-                findings.files |= self.files_of(layer)
+                if layer.realPath:
+                    findings.files.add(layer.realPath)
+                else:
+                    note_document(self._materialx.file_of(layer), findings)
                 findings.searches.update((name, layer.realPath) for name in filter(is_searched_for, layer.subLayerPaths))
         for spec in prim.GetPrimStack():
             arcs = (*spec.referenceList.GetAddedOrExplicitItems(), *spec.payloadList.GetAddedOrExplicitItems())

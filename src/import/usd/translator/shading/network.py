@@ -10,7 +10,7 @@ from pxr import Gf, Sdf, Usd, UsdShade
 
 from composition.assets import with_slashes
 from composition.blender import blender_export_of
-from composition.materialx_documents import files_of_document
+from composition.materialx_documents import note_document
 from composition.materialx_layout import DEFINITION, UNREAD, heeded_source
 from composition.materialx_nodes import Relay, Wire, is_standard, read_port
 from composition.materialx_refusals import refuse_unread
@@ -222,7 +222,7 @@ class Shader:
 
     def _look_up_definition(self, exact: str | None = None):
         definition = find_definition(self.identifier, file := self.defining_file, exact)
-        self.context.findings.files.update(files_of_document(file))
+        note_document(file, self.context.findings)
         return definition
 
     def _unread(self):

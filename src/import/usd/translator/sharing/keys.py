@@ -33,7 +33,7 @@ class UnitKeys:
         """`settings` has whatever the render settings decide about the walk, as JSON values."""
         self._context = context
         self._settings = settings
-        self._resolved: dict[tuple[str, str], str] = {}
+        self._resolved: dict[tuple[str, str], list[str]] = {}
 
     def slot_of(self, unit: Unit) -> str:
         """Names the unit among those of all stages, whatever is edited in it."""
@@ -82,11 +82,14 @@ class UnitKeys:
         layers = stage.usd.GetLayerStack(includeSessionLayers=False)
         return [Opinions(stage.usd, layer, stage.files_of(layer), self._context.request.scratch or None) for layer in layers]
 
-    def _resolve(self, name: str, user: str) -> str:
+    def _resolve(self, name: str, user: str) -> list[str]:
+        """As USD does it for the stage, and as the translator does it for itself."""
         if (name, user) not in self._resolved:
             resolver = Ar.GetResolver()
-            with Ar.ResolverContextBinder(self._context.stage.usd.GetPathResolverContext()):
-                self._resolved[name, user] = resolver.Resolve(resolver.CreateIdentifier(name, Ar.ResolvedPath(user))).GetPathString()
+            found = self._resolved[name, user] = []
+            for where in (self._context.stage.usd.GetPathResolverContext(), Ar.ResolverContext()):
+                with Ar.ResolverContextBinder(where):
+                    found.append(resolver.Resolve(resolver.CreateIdentifier(name, Ar.ResolvedPath(user))).GetPathString())
         return self._resolved[name, user]
 
 
