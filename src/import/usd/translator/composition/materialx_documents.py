@@ -10,8 +10,9 @@ from xml.etree import ElementTree
 
 from pxr import Ar
 
-from composition.changes import note_missing, require_unchanged
+from composition.changes import is_searched_for, note_missing, require_unchanged
 from composition.materialx_xml import parse_document
+from findings import Findings
 from stream import StageError, blaming
 
 Element = Any  # One of MaterialX's. It is of use only while its document is held.
@@ -24,6 +25,7 @@ SEARCH_PATHS = ("PXR_MTLX_PLUGIN_SEARCH_PATHS", "PXR_MTLX_STDLIB_SEARCH_PATHS")
 HAS_NAMESAKE = "has namesake"  # The attribute of an element that hides a different one of the same name.
 
 _includes: dict[str, set[str]] = {}  # By the file that includes them.
+_searches: dict[str, set[tuple[str, str]]] = {}  # As in Findings, by the file that they found.
 
 
 def materialx() -> Any:
@@ -45,12 +47,16 @@ def standard_library() -> Element:
     return library
 
 
+def studio_files() -> list[str]:
+    folders = filter(None, (folder for name in SEARCH_PATHS for folder in os.environ.get(name, "").split(os.pathsep)))
+    return [str(path) for folder in folders for path in sorted(pathlib.Path(folder).absolute().rglob("*.mtlx"))]
+
+
 @functools.cache
 def _studio_library() -> Element:
     library = materialx().createDocument()
-    for folder in filter(None, (folder for name in SEARCH_PATHS for folder in os.environ.get(name, "").split(os.pathsep))):
-        for path in sorted(pathlib.Path(folder).absolute().rglob("*.mtlx")):
-            library.importLibrary(read_document(str(path)))
+    for path in studio_files():
+        library.importLibrary(read_document(path))
     library.setDataLibrary(standard_library())
     return library
 
@@ -76,6 +82,19 @@ def read_document(path: str) -> Element:
 def files_of_document(path: str) -> set[str]:
     """Returns the file of a document that has been read, and the files that it includes. An empty path has none."""
     return {path}.union(*map(files_of_document, _includes.get(path, ()))) if path else set()
+
+
+def note_search(found: str, name: str, user: str) -> None:
+    """The file `user` has named a document, which USD has found."""
+    if is_searched_for(name):
+        _searches.setdefault(found, set()).add((name, user))
+
+
+def note_document(path: str, findings: Findings) -> None:
+    """Notes the files of a document that has been read, and the searches that led to them."""
+    for file in files_of_document(path):
+        findings.files.add(file)
+        findings.searches |= _searches.get(file, set())
 
 
 def child_named(scope: Element, name: str, user: Element) -> Element | None:
@@ -109,6 +128,7 @@ def _read(path: str, depth: int) -> Element:
         included = next(found, places[0])
         document.importLibrary(_read(included, depth + 1))
         _includes.setdefault(path, set()).add(included)
+        note_search(included, places[1], path)
     _copy(root, document)
     return document
 
