@@ -48,8 +48,9 @@ std::string encode(const pb::ApiRequest& request) {
   return fmt::format("{} {} {}", http.method, http.target, http.method == "GET" ? "" : json);
 }
 
-// A farm draws its jobs' numbers, so in an input 1 and 2 stand for those that it has.
-void name_jobs(pb::ApiRequest& request, std::array<uint32_t, 2> jobs) {
+// A farm draws its jobs' numbers, so in an input 1 and 2 stand for those that it has,
+// and 3 for the last sequence.
+void name_jobs(pb::ApiRequest& request, std::array<uint32_t, 3> jobs) {
   const auto real = [&](uint32_t job) { return job - 1 < jobs.size() ? jobs[job - 1] : job; };
   auto& call = *pb::ApiRequest::GetReflection()->MutableMessage(
       &request, pb::ApiRequest::descriptor()->FindFieldByNumber(request.request_case()));
@@ -89,9 +90,11 @@ void attempt(ByteView input) {
   FERRY_ASSERT(farm.await_end(finished, 10min).job().state() == pb::JobInfo::DONE);
   const pb::ApiResponse running = farm.submit(sound_specimen());
   FERRY_ASSERT(running.has_job());
+  uint32_t sequence = 3;
   for (pb::ApiRequest& request : requests) {
-    name_jobs(request, {finished, running.job().job()});
+    name_jobs(request, {finished, running.job().job(), sequence});
     const pb::ApiResponse answer = farm.ask(request);
+    if (answer.job().has_sequence()) sequence = answer.job().job();
     FERRY_ASSERT(!answer.message().starts_with(kInternalError));
     encode_response(route_of(request), answer, Encoding::kJson);
     if (answer.status() == pb::ApiResponse::UNAVAILABLE) farm.pass(500ms);
@@ -110,6 +113,25 @@ std::string bake_requests() {
   for (size_t i = 0; i < task[0].chunks.size() + 2; ++i, bake.hear(answer))
     lines += encode(bake.next_request()) + "\n";
   return lines;
+}
+
+std::string sequence_requests() {
+  pb::ApiRequest request = tiny_job("sequence");
+  pb::SequenceOrder& order = *request.mutable_submit()->mutable_sequence();
+  order.set_frames("-1-3x2");
+  order.set_write("a/b.##.exr");
+  order.add_shots(request.submit().shot());
+  const std::string first = encode(request);
+  order.set_first(1);
+  order.clear_shots();
+  return first + "\n" + encode(request) + R"(
+POST /v1/jobs/2/cancel
+POST /v1/jobs/3 {"priority": 1, "paused": false}
+GET /v1/jobs/3/watch?etag=1
+GET /v1/jobs/3/pixels?tiles=0
+GET /v1/farm
+POST /v1/jobs {"request_key": "more", "refines": 3, "samples": 2}
+POST /v1/jobs/3/cancel)";
 }
 
 std::vector<Bytes> seeds() {
@@ -135,7 +157,7 @@ POST /v1/scenes/)" +
 POST /v1/farm/tidy {}
 POST /v1/backups/monday {"action": "RESTORE"}
 POST /v1/backups/monday {"action": "REMOVE"})"),
-          copy_of(bake_requests())};
+          copy_of(bake_requests()), copy_of(sequence_requests())};
 }
 
 // Changes a field of one request, or adds one of any kind that the API has.

@@ -23,7 +23,8 @@ simulator::Scenario calm_scenario(bool has_store) {
           .bytes_per_second = 100 * kMegabyte,
           .max_waiting_jobs = 4,
           .replica_percent = 20,
-          .has_store = has_store};
+          .has_store = has_store,
+          .has_sequences = true};
 }
 
 std::future<pb::Response> denoise_nothing(pb::DenoiseInput input) {

@@ -101,9 +101,6 @@ TEST_F(FarmWithOutputs, ALongAnimationEndsOnSmallDisksAndHoldsUpNoDraft) {
     ASSERT_TRUE(writes(frames * tenths / 10, 1s * frames)) << lighter_->describe();
     slowest = std::max(slowest, time_a_draft());
     most_records = max(most_records, farm_.etcd.entries().size());
-    fmt::print(stderr, "at {:.0f} s: {}; a worker has {} files of {}\n", seconds(timeline_.now()),
-               lighter_->describe(), worker(0).disk.files().size(),
-               format_size(worker(0).disk.used_bytes()));
     if (tenths == 2) early_bytes = weigh_the_leader();
   }
   const int64_t late_bytes = weigh_the_leader();

@@ -106,10 +106,13 @@ Pushed push_with_progress(FarmClient& farm, const Naming& naming, const BlobId& 
     bar.update(progress.fraction, format_size(progress.sent_bytes) + " sent");
   });
   bar.finish();
-  if (!pushed.scene.replaces().empty()) {
+  // Each frame of an animation takes the name from the one before.
+  static std::string last_pushed;
+  if (!pushed.scene.replaces().empty() && pushed.scene.replaces() != last_pushed) {
     print_note("The name '{}' now means this scene, and no longer scene {}.\n", pushed.scene.name(),
                pushed.scene.replaces());
   }
+  last_pushed = pushed.scene.id();
   return pushed;
 }
 

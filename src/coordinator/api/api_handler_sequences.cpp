@@ -9,6 +9,7 @@ namespace ferry {
 struct ApiHandler::SequenceRequest {
   pb::SubmitRequest request;
   std::vector<int> frames;
+  Instant due;  // By then the client has been told to ask again.
 };
 
 // Outputs that hang must not stop a submit, so they are given only a moment to object.
@@ -16,8 +17,8 @@ void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) 
   if (request.supersedes() != 0 || request.transient())
     throw BadInput("a sequence cannot be transient, or supersede a job");
   std::vector<int> frames = check_sequence_order(request.sequence());
-  const auto asked = std::make_shared<const SequenceRequest>(
-      SequenceRequest{std::move(request), std::move(frames)});
+  const auto asked = std::make_shared<const SequenceRequest>(SequenceRequest{
+      std::move(request), std::move(frames), context_.runtime.now() + Reply::kTimeout});
   if (sequences_.twin_of(asked->request) != nullptr) return take_next_reel(asked, reply);
 
   const std::shared_ptr<Outputs>& outputs = context_.options.outputs;
@@ -52,6 +53,7 @@ void ApiHandler::take_next_reel(const std::shared_ptr<const SequenceRequest>& as
     sent = twin->intended().sent();
     if (twin->is_ending() || sent >= end) return show_job(twin->number(), reply);
   }
+  if (context_.runtime.now() > asked->due) throw NotYetKnown("the frames are being recorded");
   if (sent < order.first()) {
     throw BadInput("the farm has {} frames of the sequence, and the request begins after {}", sent,
                    order.first());

@@ -6,6 +6,7 @@ namespace ferry {
 namespace {
 
 constexpr size_t kMaxFetches = 16;
+constexpr uint64_t kSmallBlobBytes = kBlobChunkBytes / kMaxFetches;
 constexpr size_t kBlobsARound = 128;
 
 }  // namespace
@@ -43,14 +44,16 @@ bool BlobCopier::mend(const pb::BlobRef& blob, Need need, const Archive& archive
   const auto* const lacking = std::ranges::find_if(
       wanted, [&](WorkerNumber one) { return std::ranges::count(holders, one) == 0; });
   if (lacking == wanted.end()) return true;
-  if (is_carried ? !carrying_from_.insert(from).second : fetches_ == kMaxFetches) return false;
+  const bool goes_alone = is_carried && (!archive || blob.bytes() > kSmallBlobBytes);
+  if (goes_alone ? !carrying_from_.insert(from).second : fetches_ == kMaxFetches) return false;
+  if (!goes_alone) ++fetches_;
 
   Transfer& transfer = transfers_.try_emplace(id, context_.disks).first->second;
   transfer.to = *lacking;
   transfer.room.add(transfer.to, static_cast<int64_t>(blob.bytes()));
-  const TransferDone done = lifetime_.guard([this, id, is_carried, from](const std::string& error) {
+  const TransferDone done = lifetime_.guard([this, id, goes_alone, from](const std::string& error) {
     if (!error.empty()) context_.runtime.warn("cannot copy blob {}: {}", id.hex(), error);
-    if (is_carried) {
+    if (goes_alone) {
       carrying_from_.erase(from);
     } else {
       --fetches_;
@@ -58,7 +61,6 @@ bool BlobCopier::mend(const pb::BlobRef& blob, Need need, const Archive& archive
     context_.runtime.after(kReportDelay, lifetime_.guard([this, id] { transfers_.erase(id); }));
   });
   if (!is_carried) {
-    ++fetches_;
     pb::Request request;
     *request.mutable_copy_blob()->mutable_blob() = blob;
     for (const Address& source : directory_.sources(id))

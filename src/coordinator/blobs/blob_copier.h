@@ -9,7 +9,8 @@ namespace ferry {
 //
 // The new holder fetches it from a worker that is up, or from the store. Otherwise the leader
 // carries it: from an archive, or from an outcast, which is a worker that runs but has long been
-// down. It carries one blob at a time from each, which keeps its loop free for heartbeats.
+// down. It carries one blob at a time from each, which keeps its loop free for heartbeats. Small
+// blobs of an archive go several at a time.
 class BlobCopier {
  public:
   // Reads a blob from a holder that is no worker, and never leaves, as etcd is for shots.

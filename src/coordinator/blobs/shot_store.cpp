@@ -37,6 +37,7 @@ void ShotStore::add(const pb::JobRecord& job) {
     entry->second.is_for_the_store |=
         !job.transient() || !is_for_etcd(job) || id != blob_id(job.shot());
   }
+  for (const auto& entry : own_blobs(job)) recharge(blobs_.at(entry.first));
   Blob& shot = blobs_.at(blob_id(job.shot()));
   shot.is_shot = true;
   shot.artist = job.artist();
@@ -47,6 +48,7 @@ void ShotStore::remove(const pb::JobRecord& job) {
   for (const auto& entry : own_blobs(job)) {
     Blob& blob = blobs_.at(entry.first);
     blob.jobs.erase({place_of(job), job.number()});
+    recharge(blob);
     if (!blob.jobs.empty()) continue;
     bytes_ -= blob.bytes;
     blobs_.erase(entry.first);
@@ -212,13 +214,26 @@ uint64_t ShotStore::bytes_wanted_by(const pb::JobRecord& job) const {
   return wanted;
 }
 
-uint64_t ShotStore::bytes_charged_to(const pb::JobRecord& job) const {
-  uint64_t charged = 0;
-  for (const auto& entry : own_blobs(job)) {
-    const Blob& blob = blobs_.at(entry.first);
-    if (blob.jobs.rbegin()->second == job.number()) charged += blob.bytes;
+void ShotStore::recharge(Blob& blob) {
+  if (blob.payer) {
+    if ((charges_[*blob.payer] -= blob.bytes) == 0) charges_.erase(*blob.payer);
+    blob.payer.reset();
   }
-  return charged;
+  if (blob.jobs.empty()) return;
+  blob.payer = blob.jobs.rbegin()->second;
+  charges_[*blob.payer] += blob.bytes;
+}
+
+uint64_t ShotStore::bytes_charged_to(const pb::JobRecord& job) const {
+  const auto charge = charges_.find(job.number());
+  return charge == charges_.end() ? 0 : charge->second;
+}
+
+void ShotStore::hasten(const pb::JobRecord& job, BlobCopier& copier) {
+  const BlobId id = blob_id(job.shot());
+  if (directory_.is_complete() && directory_.holders(id).empty() && recorded_.has(id) &&
+      !context_.store.has(id))
+    mend(id, blobs_.at(id), true, copier);
 }
 
 void ShotStore::review(BlobCopier& copier, const IsUnfinished& is_unfinished,

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <unordered_map>
 
 #include "coordinator/blobs/blob_copier.h"
 #include "coordinator/blobs/blob_loss.h"
@@ -60,6 +61,8 @@ class ShotStore {
   // A blob is charged to the newest job that has it, which is likely to be the last to expire.
   uint64_t bytes_charged_to(const pb::JobRecord& job) const;
 
+  // Gives the job's shot to a worker ahead of its turn, if only etcd has it.
+  void hasten(const pb::JobRecord& job, BlobCopier& copier);
   // Call it once a tick. It checks the copies of the next few blobs. `on_loss` is called for the
   // jobs of each that is lost, or has been found again.
   void review(
@@ -76,6 +79,7 @@ class ShotStore {
     std::string artist;                       // Of a shot's latest job.
     Instant next_recording = Instant::max();  // When to try, if etcd is to have it and does not.
     std::set<std::pair<uint32_t, uint32_t>> jobs;  // Their places and numbers.
+    std::optional<uint32_t> payer;
   };
   // A blob that neither etcd, the store nor any worker that is up has.
   struct Loss : BlobLoss {
@@ -83,6 +87,7 @@ class ShotStore {
     Instant last_hope;  // When some worker last might have had it.
   };
 
+  void recharge(Blob& blob);
   bool needs_shared_room(const RecordedShots::Packed& packed) const;
   bool mend(const BlobId& id, const Blob& blob, bool is_needed, BlobCopier& copier);
   void record_from_a_worker(const pb::BlobRef& shot, const IsUnfinished& is_unfinished);
@@ -99,6 +104,7 @@ class ShotStore {
   std::map<BlobId, Blob> blobs_;
   std::map<BlobId, Loss> losses_;
   uint64_t bytes_ = 0;
+  std::unordered_map<uint32_t, uint64_t> charges_;  // By job.
   BlobId reviewed_to_;
   Instant next_round_;
   Lifetime lifetime_;

@@ -327,6 +327,9 @@ bool JobBoard::is_presumed_stored(const pb::BlobRef& image) const {
 void JobBoard::review_storage(BlobCopier& copier) {
   expire();
   list_.review();
+  for (const auto& [number, job] : open_.jobs()) {
+    if (job->is_tracing()) shots_.hasten(job->record(), copier);
+  }
   shots_.review(copier, std::bind_front(&JobBoard::is_unfinished, this), [this](uint32_t number) {
     if (const auto job = jobs_.find(number); job != jobs_.end())
       job->second.set_loss(shots_.loss_of(job->second.record()));

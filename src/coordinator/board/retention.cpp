@@ -215,13 +215,22 @@ void Retention::check_room_for(const pb::JobRecord& record,
   const auto guess = [](double seconds) {
     return Duration(static_cast<int64_t>(1e6 * min(seconds, kMostSecondsGuessed)));
   };
+  JobLimits most = limits(membership_.writable());
+  most.tiles = stated.tiles;
+  // A draft's image stays beside its refinement's, and the two must leave a quarter to others.
+  const bool counts_twice = record.refines() != 0 && bytes > most.image_bytes / 8 * 3;
   std::vector<Tenant> tenants;
+  tenants.reserve(jobs_.size() + arriving.size());
   for (const auto& [number, job] : jobs_) {
-    Tenant tenant{job.record().artist(), bytes_of(job),
-                  std::nullopt,          stated.keep_images,
-                  tiles_of(job),         job.awaits_the_store(),
-                  is_on_workers(job),    job.image().is_for_the_store(),
-                  follows(record, job)};
+    Tenant tenant{job.record().artist(),
+                  bytes_of(job),
+                  std::nullopt,
+                  stated.keep_images,
+                  tiles_of(job),
+                  job.awaits_the_store(),
+                  is_on_workers(job),
+                  job.image().is_for_the_store(),
+                  follows(record, job) && !counts_twice};
     if (holds_no_room(job)) tenant.image_bytes -= image_bytes(job);
     if (job.has_ended()) {
       tenant.kept_for = kept_for(job);
@@ -239,8 +248,6 @@ void Retention::check_room_for(const pb::JobRecord& record,
   if (const auto old = jobs_.find(record.supersedes());
       old != jobs_.end() && old->second.can_be_superseded())
     inherited_tiles = old->second.record().tiles();
-  JobLimits most = limits(membership_.writable());
-  most.tiles = stated.tiles;
   const std::optional<uint64_t> spare = spare_room(membership_.writable());
   check_room(tenants, record.artist(), bytes, record.tiles(), most, inherited_tiles,
              spare ? most_kept_tiles(membership_.writable(), membership_) : stated.tiles);

@@ -14,7 +14,7 @@ constexpr size_t kLeastReelsAhead = 8;
 struct Holdings {
   void add(const pb::ReelRecord& reel, SceneLibrary& library) {
     const pb::JobRecord& needs = reel.needs();
-    edit_bytes += reel.packed_edits().size();
+    record_bytes += reel.ByteSizeLong();
     for (int i = static_cast<int>(needs.scene_images()); i < needs.images_size(); ++i) {
       if (ids.insert(needs.images(i).id()).second) disk_bytes += needs.images(i).bytes();
     }
@@ -33,7 +33,7 @@ struct Holdings {
 
   std::set<std::string_view> ids;  // Of scenes and images.
   SceneLoad scenes;
-  uint64_t edit_bytes = 0;
+  uint64_t record_bytes = 0;
   uint64_t disk_bytes = 0;
   uint64_t largest_bytes = 0;
 };
@@ -239,8 +239,8 @@ void SequenceBoard::check_room_for(const pb::ReelRecord& reel, const Sequence* s
         fmt::format("{}'s sequences keep {}, and the rest is kept for other artists", artist, held),
         1s);
   };
-  if (!may_take(reel.packed_edits().size(), own.edit_bytes, all.edit_bytes, kRoomForReels))
-    refuse(format_size(own.edit_bytes) + " of shots");
+  if (!may_take(reel.ByteSizeLong(), own.record_bytes, all.record_bytes, kRoomForReels))
+    refuse(format_size(own.record_bytes) + " of shots");
   if (sequence == nullptr || sequence->reels().size() < kLeastReelsAhead || own.has_all_of(reel))
     return;
   const LeaderContext& leader = context_.leader;

@@ -75,7 +75,8 @@ void Sequence::describe_state(pb::JobInfo& info) const {
   if (is_running) return say(pb::JobInfo::RUNNING, record().failure());
   if (wait.empty()) wait = holdup_;
   if (wait.empty() && in_hand_.empty()) wait = "it waits for one of its artist's three places";
-  if (count_finished() > 0 && !in_hand_.empty()) return say(pb::JobInfo::RUNNING, wait);
+  const bool is_between_frames = !in_hand_.empty() || begun_ == record().sent();
+  if (count_finished() > 0 && is_between_frames) return say(pb::JobInfo::RUNNING, wait);
   say(pb::JobInfo::QUEUED, wait.empty() ? "its first frames are being made ready" : wait);
 }
 

@@ -72,6 +72,24 @@ TEST(JobBoard, OneArtistsShotsTakeOnlyHalfOfTheRoomInEtcd) {
   EXPECT_NO_THROW(submit("ann", kMegabyte, first));
 }
 
+TEST(JobBoard, ADraftAndItsRefinementLeaveAQuarterOfTheRoomToOthers) {
+  for (const auto& [tenths, fits] : {std::pair(3, true), std::pair(4, false)}) {
+    LeaderParts leader;
+    leader.options.limits.image_bytes = 10 * kMegabyte;
+    leader.context.farm.raise_next_job(1);
+    JobBoard board(leader.context, leader.membership, leader.directory, leader.library, {}, [] {});
+    pb::JobRecord record = record_of({.width = 8, .height = 8}, leader);
+    record.set_film_bytes(tenths * kMegabyte);
+    record.set_refines(board.add(record));
+    leader.workers.run_for(200ms);
+    if (fits) {
+      EXPECT_NO_THROW(board.check_room(record));
+    } else {
+      EXPECT_THROW(board.check_room(record), NoRoom);
+    }
+  }
+}
+
 TEST(JobBoard, ARefinementsKeyHoldsForAnotherJobOfTheSameDraft) {
   LeaderParts leader;
   leader.context.farm.raise_next_job(1);
