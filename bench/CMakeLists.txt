@@ -22,3 +22,6 @@ target_link_libraries(merge_gain PRIVATE ${libraries})
 
 add_executable(trace_patches trace_patches.cpp)
 target_link_libraries(trace_patches PRIVATE ferry_client nlohmann_json::nlohmann_json TBB::tbb)
+
+add_executable(path_cost path_cost.cpp)
+target_link_libraries(path_cost PRIVATE ferry_render)

@@ -32,18 +32,24 @@ def cpu_seconds(*command):
     return after.ru_utime + after.ru_stime - before.ru_utime - before.ru_stime
 
 
-def render_with_cycles(python, options, spp, seed, output):
+def render_with_cycles(python, settings, options, spp, seed, output):
     job = {name: getattr(options, name) for name in ("resolution", "bounces", "threads")}
+    job["settings"] = settings
     job |= {"scene": str(options.scene), "spp": spp, "seed": seed, "output": str(output)}
     return cpu_seconds(*python, BENCH / "cycles_scene.py", "--", json.dumps(job))
 
 
 def versions_of_cycles(options):
-    """For each one that is installed, its name and the command that runs a script with it."""
+    """For each one that is installed: its name, the command that runs a script with it, and its settings.
+
+    The light tree of 4.5 costs more than it gains among a few lights, so 4.5 runs both ways.
+    """
     blender = ("blender", "--background", "--factory-startup", "--python-exit-code", 1, "--python")
-    versions = {"Cycles 3.4": blender}
+    versions = {"Cycles 3.4": (blender, {})}
     if options.bpy:
-        versions["Cycles 4.5"] = (options.bpy / "bin/python", "-P")  # Or it would import this file.
+        python = (options.bpy / "bin/python", "-P")  # Or it would import this file.
+        versions["Cycles 4.5"] = (python, {"use_light_tree": False})
+        versions["Cycles 4.5 light tree"] = (python, {"use_light_tree": True})
     return versions
 
 
@@ -116,8 +122,8 @@ def main():
     options.output.mkdir(parents=True, exist_ok=True)
     cpu_seconds(options.ferry, "bake", options.scene, "-o", options.output / "scene")
     renderers = {"Ferry": render_with_ferry}
-    for name, python in versions_of_cycles(options).items():
-        renderers[name] = functools.partial(render_with_cycles, python)
+    for name, (python, settings) in versions_of_cycles(options).items():
+        renderers[name] = functools.partial(render_with_cycles, python, settings)
     figures, pictures = {}, []
     for name, render in renderers.items():
         figures[name], picture = measure(name.lower().replace(" ", "-"), render, options)

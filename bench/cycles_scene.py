@@ -237,6 +237,8 @@ def render(job):
         setattr(cycles, f"{kind}_bounces", job["bounces"] - 1)
     # Its deviation is a quarter of the width. This matches a triangle of radius one.
     cycles.pixel_filter_type, cycles.filter_width = "GAUSSIAN", 4 / math.sqrt(6)
+    for name, value in job["settings"].items():
+        setattr(cycles, name, value)
     bpy.ops.render.render(write_still=True)
 
 

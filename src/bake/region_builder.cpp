@@ -3,8 +3,16 @@
 #include <algorithm>
 #include <utility>
 
+#include "geometry/sliver.h"
+
 namespace ferry {
 namespace {
+
+// What a region must keep of a primitive's piece. It may be nothing.
+Box needed_of(const LooseTriangle& triangle, const Box& piece) {
+  return ferry::needed_of(triangle.corners, piece);
+}
+Box needed_of(const auto& /*primitive*/, const Box& piece) { return piece; }
 
 template <typename T>
 Bvh tree_of(std::type_identity<T>, std::span<const Box> boxes, const BvhOptions& options,
@@ -31,9 +39,12 @@ RegionBuilder::RegionBuilder(const Items& items, std::span<const ItemPiece> piec
     std::vector<Box>& boxes = boxes_[LoosePrimitives::kNumber<T>];
     chosen.reserve(min(pieces.size(), items.of<T>().size()));
     boxes.reserve(chosen.capacity());
-    for_each_piece<T>(items, pieces, [&](const T& primitive, const Box& box) {
+    for_each_piece<T>(items, pieces, [&](const T& primitive, const Box& piece) {
+      const Box box = needed_of(primitive, piece);
+      // A region must have something in it.
+      if (box.empty() && !chosen.empty()) return;
       chosen.push_back(&primitive);
-      boxes.push_back(box);
+      boxes.push_back(box.empty() ? Box{piece.lower, piece.lower} : box);
     });
     ferry::store(chosen, draft_);
   });

@@ -8,6 +8,7 @@
 //   1. The ray's line passes Woop's watertight edge test, in double, with zero counting as inside.
 //   2. The ray passes the triangle's own box.
 //   3. t is the distance to the triangle's plane, in double, clamped into the own box; and t > 0.
+// A still triangle of the scene that is a sliver has a fourth step (sliver.h).
 // The closest hit is the least (t, triangle id). See journal/exact-hits.md.
 namespace ferry {
 
@@ -16,7 +17,8 @@ using CornersOf = std::array<Vec3<T>, 3>;
 using Corners = CornersOf<float>;
 
 // A triangle's own box: its padded bounds. Every tree, region and map box that leads to the
-// triangle must contain it. It may be cut into closed pieces, provided that every piece is kept.
+// triangle must contain it. It may be cut into closed parts, provided that each is kept, or as much
+// of each as `needed_of` (sliver.h) gives.
 inline Box own_box(const Corners& p) {
   return padded({min(min(p[0], p[1]), p[2]), max(max(p[0], p[1]), p[2])});
 }

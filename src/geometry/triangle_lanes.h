@@ -1,13 +1,14 @@
 #pragma once
 
 #include "base/math/lanes.h"
-#include "geometry/triangle.h"
+#include "geometry/sliver.h"
 
 namespace ferry {
 
 struct HitLanes {
   Floats distance;
   Mask is_hit;
+  Mask is_in_doubt;  // The hits that step 4 may change.
 };
 
 // The Float4 `at(lane)` in each lane.
@@ -43,7 +44,8 @@ struct HitLanes {
 
   const WideVec3 lower = min(min(a, b), c);
   const WideVec3 upper = max(max(a, b), c);
-  const Floats by_size = max(max_component(upper - lower) * kPaddingPerSize, kLeastPadding);
+  const Floats size = max_component(upper - lower);
+  const Floats by_size = max(size * kPaddingPerSize, kLeastPadding);
   Floats near = 0;
   Floats far = kInfinity;
   const auto narrow = [&](Floats WideVec3::*axis) {
@@ -63,8 +65,14 @@ struct HitLanes {
   const Vec3<Doubles> start = to_double(a);
   const Vec3<Doubles> normal = cross(to_double(b) - start, to_double(c) - start);
   const Doubles height = dot(start - to_double(origin) + to_double(excess), normal);
-  const Floats distance = clamp(to_float(height / dot(to_double(direction), normal)), near, far);
-  return {distance, near <= far && distance > 0};
+  const Doubles rate = dot(to_double(direction), normal);
+  const Floats to_plane = to_float(height / rate);
+  const Floats distance = clamp(to_plane, near, far);
+  const Mask is_hit = near <= far && distance > 0;
+  const Mask is_edge_on =
+      is_nearly_edge_on(rate, to_double(max_component(abs(direction))), to_double(size),
+                        to_double(max_component(abs(a - origin))));
+  return {distance, is_hit, is_hit && (is_edge_on || !(distance == to_plane))};
 }
 
 }  // namespace ferry

@@ -5,6 +5,7 @@
 #include "bake/part_baker.h"
 #include "base/error.h"
 #include "base/sampling/random.h"
+#include "geometry/sliver.h"
 #include "test_scene.h"
 
 namespace ferry::testing {
@@ -51,16 +52,25 @@ class Partitioned {
       for (uint32_t index = 0; index < mesh.triangles.size(); ++index) {
         const auto [a, b, c] = mesh.triangles[index];
         const Corners corners = {mesh.positions[a], mesh.positions[b], mesh.positions[c]};
-        check(triangle_id(0, mesh.id, index), own_box(corners), random);
+        const uint64_t id = triangle_id(0, mesh.id, index);
+        if (is_sliver(corners)) {
+          for (const Box& piece : pieces_of_sliver(corners)) check(id, piece, random);
+        } else {
+          check(id, own_box(corners), random);
+        }
       }
+      items_ += mesh.triangles.size();
     }
     for (const Instance& instance : instances) check(instance.id, instance.bounds, random);
+    items_ += instances.size();
     EXPECT_EQ(lost_points_, 0);
   }
 
   double copies() const {
     return static_cast<double>(holders_.size()) / static_cast<double>(items_);
   }
+
+  size_t holders_of(uint64_t id) const { return holders_.count(id); }
 
   KeptBlobs blobs;
   ScenePart part;
@@ -107,7 +117,6 @@ class Partitioned {
 
   // Points of an item's box must lead to it, through the map and through a region's tree.
   void check(uint64_t id, const Box& box, Random& random) {
-    ++items_;
     const auto [first, last] = holders_.equal_range(id);
     for (int probe = 0; probe < 12; ++probe) {
       Vec3f point;
@@ -152,6 +161,14 @@ TEST(Partition, DoesNotMultiplyLongSlivers) {
   for (const float length : {5.0f, 20.0f, 100.0f}) {
     EXPECT_LT(Partitioned({soup(1, 40'000, length)}, 16 * kKilobyte).copies(), 1.7) << length;
   }
+}
+
+TEST(Partition, CopiesALongSliverOnlyToTheRegionsThatItPasses) {
+  Mesh wire = soup(2, 1, 1);
+  wire.positions = {{0, 0, 0}, {0.1f, 0, 0}, {100, 100, 100}};
+  const Partitioned baked({soup(1, 20'000, 0.1f), wire}, 8 * kKilobyte);
+  ASSERT_GT(baked.part.regions.size(), 200);
+  EXPECT_LT(baked.holders_of(triangle_id(0, wire.id, 0)), baked.part.regions.size() / 6);
 }
 
 TEST(Partition, FindsFineDetailOnHugeGround) {

@@ -19,8 +19,6 @@ struct CarriedInstance {
   static constexpr uint32_t kCut = ~0U;
 
   Ray in_object_space(const Ray& ray) const { return pose.in_object_space(ray, excess); }
-  // It is a member of a nest. This takes it from there to the world, by one instance of the nest.
-  void put_within(const CarriedInstance& outer, bool is_wide, bool needs_flow);
 
   uint64_t id = 0;
   Box bounds;  // In the world. They may be left empty, and are if it is nested.

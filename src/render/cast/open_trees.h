@@ -22,10 +22,16 @@ enum class Step : uint8_t {
   kEndOfSpace,
   kOtherLeaf,  // Of a kind that searches itself.
   kCurveTree,
+  kCurveNode,
+  kSegments,
   kMacrocell,
   kTurning,
   kTopLeaf,
-  kTriangleWords,  // It only fetches the positions that they name, and kTriangles follows.
+  // These three only fetch the points that a leaf names. kTriangles, kSegments and kOtherLeaf
+  // follow.
+  kTriangleWords,
+  kSegmentRefs,
+  kOtherRecords,
   kCount,
 };
 
@@ -82,6 +88,8 @@ class OpenTrees {
   static constexpr int32_t own_tree(size_t slot, size_t level) {
     return kMoreTrees - 1 - static_cast<int32_t>(level * kRaysAtOnce + slot);
   }
+  // It has one more for the tree of curves that it is in.
+  static constexpr size_t kLevelOfCurves = kMaxInstanceDepth + 1;
 
   OpenTrees(const SceneMap& map, RegionFinder& regions);
 
@@ -105,6 +113,15 @@ class OpenTrees {
       known = find_prototype(key, list);
     return known;
   }
+  // As SceneMap::tree_of_prototype.
+  uint32_t tree_of_cut(AssetKey key) {
+    auto& [known, tree] = cut_trees_[key % cut_trees_.size()];
+    if (known != key || tree == SceneMap::kWorld) [[unlikely]] {
+      tree = map_.tree_of_prototype(key);
+      known = key;
+    }
+    return tree;
+  }
   // The link itself, unless it leads to an unpacked copy.
   TreeLink source_of(TreeLink to) {
     const OpenTree::Records& records = zero()[to.tree].records_of(to.link);
@@ -121,7 +138,7 @@ class OpenTrees {
   size_t memory() const { return allocated_bytes(trees_, open_members_); }
 
  private:
-  static constexpr size_t kBelowZero = -kMoreTrees + (kMaxInstanceDepth + 1) * kRaysAtOnce;
+  static constexpr size_t kBelowZero = -kMoreTrees + (kLevelOfCurves + 1) * kRaysAtOnce;
 
   Prototype find_prototype(AssetKey key, const OpenTree& list) const;
 
@@ -132,6 +149,7 @@ class OpenTrees {
   std::vector<int32_t> open_members_;
   uint64_t closings_ = 1;
   std::array<Prototype, 64> prototypes_{};
+  std::array<std::pair<AssetKey, uint32_t>, 128> cut_trees_{};
 };
 
 inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
@@ -158,7 +176,12 @@ inline void OpenTree::open(Site own_site, const ResidentRegion& own_resident,
   } else if (tree == Primitives::kNumber<Bricks>) {
     records[1] = Records::of(region->macrocells.data(), Step::kMacrocell);
   } else {
-    records[1] = Records::without_memory(Step::kOtherLeaf);
+    Primitives::with(tree, [&]<typename Kind>() {
+      if constexpr (kSearchesItself<Kind>) {
+        records[1] = Records::of(Kind::records(*region).data(), Step::kOtherRecords,
+                                 kMaxLeafItems * sizeof(typename Kind::Record));
+      }
+    });
   }
 }
 

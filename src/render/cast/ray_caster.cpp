@@ -1,7 +1,7 @@
 #include "render/cast/ray_caster.h"
 
 #include "base/system/instruction_sets.h"
-#include "render/cast/triangle_tests.h"
+#include "render/cast/curve_tests.h"
 
 namespace ferry {
 namespace {
@@ -57,6 +57,7 @@ void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
 inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
   const OpenTree* const trees = scene_.trees.zero();
   TriangleTests triangle_tests;
+  CurveTests curve_tests;
   std::array<Round, 2> rounds;
   Round* now = &rounds[0];
   Round* next = &rounds[1];
@@ -96,12 +97,12 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     advance(step);
   };
   // A ray's next record is fetched a few nodes later, so that the fetches are spread among work.
-  const auto open = [&]<typename Node>(Step step) {
+  const auto open = [&](Step step, auto open_one) {
     constexpr size_t kLag = 4;
     const std::span<const Arrival> all = now->at(step);
     const size_t lag = min(all.size(), kLag);
     for (size_t i = 0; i < all.size(); ++i) {
-      all[i].search->stack().open(all[i].at<Node>());
+      open_one(*all[i].search, all[i]);
       if (i >= kLag) next->advance(*all[i - kLag].search, trees);
     }
     for (const Arrival& arrival : all.last(lag)) next->advance(*arrival.search, trees);
@@ -127,8 +128,27 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     for (const Arrival& node : now->at(Step::kMovingNode))
       prefetch_all<sizeof(BvhNode)>(&node.search->node());
 
-    open.operator()<TopNode>(Step::kTopNode);
-    open.operator()<BvhNode>(Step::kNode);
+    for (const Arrival& leaf : now->at(Step::kSegmentRefs)) {
+      CurveRay::fetch(leaf.search->curve_points(), CurveTests::segments_of(leaf));
+      next->add(Step::kSegments, leaf);
+    }
+    for (const Arrival& leaf : now->at(Step::kOtherRecords)) {
+      leaf.search->fetch_other_leaf();
+      next->add(Step::kOtherLeaf, leaf);
+    }
+    for (const Arrival& leaf : now->at(Step::kCurveTree)) {
+      const CurveView& curves = leaf.search->leaf_tree().region->curves;
+      prefetch_all<sizeof(CurveView)>(&curves);
+    }
+    curve_tests.screen(now->at(Step::kSegments));
+
+    open(Step::kTopNode,
+         [](Search& search, const Arrival& node) { search.stack().open(node.at<TopNode>()); });
+    open(Step::kNode,
+         [](Search& search, const Arrival& node) { search.stack().open(node.at<BvhNode>()); });
+    open(Step::kCurveNode, [](Search& search, const Arrival& node) {
+      search.stack().open(search.curve_ray().cross(node.at<CurveNode>(), search.stack().limit()));
+    });
     take(Step::kListNode,
          [](Search& search, const Arrival& node) { search.open_list_node(node.at<BvhNode>()); });
     take(Step::kMovingNode, [](Search& search, const Arrival& node) {
@@ -141,7 +161,11 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     });
     take(Step::kTurning, [](Search& search, const Arrival&) { search.turn(); });
     take(Step::kOtherLeaf, [](Search& search, const Arrival&) { search.search_other_leaf(); });
-    take_together(Step::kCurveTree, busy, Search::search_curves);
+    take(Step::kCurveTree, [](Search& search, const Arrival& leaf) {
+      search.enter_curves(leaf.at<TimedCurveTree>());
+    });
+    curve_tests.meet();
+    advance(Step::kSegments);
     take_together(Step::kMacrocell, busy, Search::search_macrocells);
     triangle_tests.run(now->at(Step::kTriangles), now->at(Step::kTopLeaf));
     advance(Step::kTopLeaf);

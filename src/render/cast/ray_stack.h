@@ -76,10 +76,11 @@ class alignas(64) RayStack {
         cross([&](int axis, size_t row) { return node.planes_at(axis, planes + row); });
     open(children_between(node, near, far));
   }
-  void open(const CrossedChildren& crossed) {
+  void open(const CrossedChildren& crossed) { open(crossed, last().tree); }
+  void open(const CrossedChildren& crossed, int32_t tree) {
     const __m256i keys = crossed.sorted_keys();
-    push_lanes(_mm256_permutevar8x32_epi32(crossed.links, keys), _mm256_set1_epi32(last().tree),
-               keys, crossed.mask());
+    push_lanes(_mm256_permutevar8x32_epi32(crossed.links, keys), _mm256_set1_epi32(tree), keys,
+               crossed.mask());
   }
 
   // Lowers the limit, which must not be negative, and removes what the ray enters only after that.

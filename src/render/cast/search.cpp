@@ -1,13 +1,12 @@
 #include "render/cast/search.h"
 
-#include "render/path/unfit_ray.h"
-
 namespace ferry {
 
 void Search::join(SearchedScene& scene, size_t slot) {
   scene_ = &scene;
   world_.own_tree = OpenTrees::own_tree(slot, 0);
   world_.instance.place = 0;
+  curve_tree_ = OpenTrees::own_tree(slot, OpenTrees::kLevelOfCurves);
 }
 
 void Search::open_map_node() {
@@ -38,11 +37,6 @@ void Search::walk_map_instead() {
   }
   stack_.push({.tree = OpenTrees::kEndOfSpace});
   stack_.push(root_of(scene_->map, space_->map_tree));
-}
-
-inline void Search::push_later_trees(uint32_t trees) {
-  if (const uint32_t later = trees & (trees - 1); later != 0)
-    stack_.push({BvhLink::to(later, 0), OpenTrees::kMoreTrees});
 }
 
 void Search::enter_region(Site site, const ResidentRegion& resident, const Region& region,
@@ -77,88 +71,17 @@ void Search::open_list_node(const BvhNode& node) { stack_.open(cross_list_node(n
   stack_.open(ever);
 }
 
-Search::Space& Search::inner_space() {
-  if (!space_->inner) [[unlikely]] {
-    space_->inner = std::make_unique<Space>();
-    space_->inner->outer = space_;
-    space_->inner->own_tree = space_->own_tree - static_cast<int32_t>(kRaysAtOnce);
-  }
-  return *space_->inner;
-}
-
-// Gives the space's instance its excess, and its pose at the ray's time. False if the ray then
-// misses.
-[[gnu::noinline]] bool Search::pose_instance(const OpenTree& list, uint32_t place, Space& space,
-                                             Interval& inside) {
-  const bool is_cut = list.tree == RegionTrees::kCutInstances;
-  Instance instance = is_cut ? list.region->cut_instance(place) : list.region->instance(place);
-  if (const InstanceMotion* const motion = list.region->motion_of(place, is_cut)) {
-    motion->move(instance, cast_->traits.time);
-    inside = ray().slab.cross(instance.bounds);
-    if (instance.bounds.empty() || inside.empty() || inside.near > stack_.limit()) return false;
-    if (cast_->traits.needs_flow)
-      space.instance.flow = motion->flow(instance.pose, cast_->traits.time);
-    space.instance.bounds = instance.bounds;
-    space.instance.pose = instance.pose;
-    space.placement = Hit::Placement::kCarried;
-  }
-  space.instance.excess = instance.excess;
-  return true;
-}
-
-// An instance that straddles regions is listed in each, under a clipped box. It is searched whole,
-// but only from the box in which the ray enters it.
-[[gnu::flatten]] void Search::enter_instance(const StoredInstance& stored) {
-  Space& outer = *space_;
-  Interval inside = outer.ray.slab.cross(stored.bounds);
-  if (inside.empty() || inside.near > stack_.limit() || inside.near < stack_.last_entry()) return;
-  const OpenTree& list = scene_->trees[stack_.last().tree];
-  const uint32_t place = stack_.last().link.index();
-  const bool is_cut = list.tree == RegionTrees::kCutInstances;
-  const Rank rank(inside.near, place);
-  if (is_cut) {
-    if (rank < outer.gaps.instances_from()) return;
-    if (stored.id == cast_->cursor.own_instance && outer.depth == 0) return;
-    if (rank >= outer.gaps.horizon()) return outer.gaps.cut_short(list.site, rank);
-  }
-
-  Space& space = inner_space();
-  CarriedInstance& instance = space.instance;
-  instance.id = stored.id;
-  instance.bounds = stored.bounds;
-  instance.pose = stored.pose;
-  instance.excess = {};
-  instance.place = is_cut ? CarriedInstance::kCut : place;
-  instance.flow = {};
-  space.placement = is_cut || outer.depth > 0 ? Hit::Placement::kCarried : Hit::Placement::kListed;
-  if (!list.has_plain_instances && !pose_instance(list, place, space, inside)) return;
-  if (outer.depth > 0) {
-    if (outer.depth >= kMaxInstanceDepth)
-      throw UnfitRay("the scene is damaged: its instances are nested too deeply");
-    space.instance.put_within(outer.instance, scene_->map.is_wide(), cast_->traits.needs_flow);
-  }
-  space.ray.aim(space.instance.in_object_space(world_.ray.ray));
-  space.inside = {outer.inside.clamp(inside.near), outer.inside.clamp(inside.far)};
-  space.depth = outer.depth + 1;
-  space.has_sites = is_cut;
-  aim_at(space);
-  if (is_cut) {
-    space.map_tree = scene_->map.tree_of_prototype(stored.prototype);
-    space.site = list.site;
-    space.rank = rank;
-    return walk_from_root();
-  }
-  stack_.push({.tree = OpenTrees::kEndOfSpace});
-  const OpenTrees::Prototype& prototype = scene_->trees.prototype(stored.prototype, list);
-  if (prototype.trees == 0) return;
-  push_later_trees(prototype.trees);
-  OpenTree& own = scene_->trees[space.own_tree];
-  own = prototype.first_tree;
-  own.resident = list.resident;
-  own.site = list.site;
-  own.has_emitters = list.has_emitters;
-  stack_.push({prototype.root.link,
-               prototype.root.tree == TreeLink::kNowhere ? space.own_tree : prototype.root.tree});
+void Search::fetch_other_leaf() const {
+  const BvhLink leaf = stack_.last().link;
+  const Region& region = *leaf_tree().region;
+  Primitives::with(leaf_tree().tree, [&]<typename Kind>() {
+    if constexpr (kSearchesItself<Kind>) {
+#pragma GCC unroll 8
+      for (uint32_t lane = 0; lane < kMaxLeafItems; ++lane)
+        Kind::fetch_surface(region,
+                            Kind::records(region)[leaf.index() + min(lane, leaf.count() - 1)]);
+    }
+  });
 }
 
 void Search::search_other_leaf() {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "geometry/curves/curve_ray.h"
+#include "geometry/pose_lanes.h"
 #include "render/cast/cast.h"
 #include "render/cast/gaps.h"
 #include "render/cast/open_trees.h"
@@ -51,6 +53,7 @@ struct SearchedScene {
   // The hits of searches that have ended, which the caster must give to their casts.
   std::vector<std::pair<Cast*, UnnamedHit>> hits{};
   Traffic traffic{};
+  Instance posed{};  // The instance that a ray is entering, if it moves or has an excess.
 };
 
 // One ray's search of all that is in memory, in steps, so that a caller can interleave rays. What
@@ -71,8 +74,9 @@ class Search {
   void open_list_node(const BvhNode& node);
   void open_moving_node(const NodeMotion& motion);
   void enter_instance(const StoredInstance& stored);
+  void fetch_other_leaf() const;
   void search_other_leaf();
-  static void search_curves(std::span<const Arrival> arrivals);
+  void enter_curves(const TimedCurveTree& timed);
   static void search_macrocells(std::span<const Arrival> arrivals);
   void turn();
   // Returns true if that ends the search.
@@ -83,7 +87,14 @@ class Search {
     const OpenTree& tree = scene_->trees[stack_.last().tree];
     return RegionTrees::nodes(*tree.region, tree.tree)[stack_.last().link.index()];
   }
+  // Only until a hit is offered, which changes the stack.
+  const OpenTree& leaf_tree() const { return scene_->trees[stack_.last().tree]; }
   const TriangleRay& ray() const { return space_->ray; }
+  // These four are for the tree of curves that the ray is in.
+  const CurveRay& curve_ray() const { return curve_ray_; }
+  const CurvePoint* curve_points() const { return curve_points_; }
+  void fetch_run(SegmentRef segment) const;
+  void meet_segments(const SegmentRef* leaf, uint32_t lanes);
   // The tree that a leaf of the top was copied from. If it has gone, the search goes on by the map.
   const OpenTree* source_tree(int32_t number) {
     if (number == TreeLink::kNowhere) number = space_->own_tree;
@@ -106,7 +117,9 @@ class Search {
     int32_t own_tree = 0;
     Space* outer = nullptr;
     std::unique_ptr<Space> inner;  // Made when it is first needed.
+    bool has_to_world = false;
     CarriedInstance instance;
+    TransformLanes to_world;  // It is worked out for the first member of a nest that needs it.
 
     // The rest is for a space that has sites.
     uint32_t map_tree = SceneMap::kWorld;
@@ -133,21 +146,25 @@ class Search {
   void enter_region(Site site, const ResidentRegion& resident, const Region& region,
                     uint32_t trees);
   void push_later_trees(uint32_t trees);
-  Space& inner_space();
-  bool pose_instance(const OpenTree& list, uint32_t place, Space& space, Interval& inside);
+  Space& inner_space();  // For the caller to give a new instance.
   void aim_at(Space& space);
   Whereabouts whereabouts(const OpenTree& tree) const;
   template <typename Kind>
   bool is_accepted(const OpenTree& tree, uint32_t primitive, float distance);
   void block();
-  // Only until a hit is offered, which changes the stack.
-  const OpenTree& leaf_tree() const { return scene_->trees[stack_.last().tree]; }
   LeafRay leaf_ray() const {
     return {ray(), stack_.limit(), cast_->traits, space_->instance.id, goal_};
   }
   // False if the ray does not meet that volume.
   bool start_bricks(const RegionMacrocell& cell, std::optional<BrickSearch>& bricks);
   void end_bricks(const BrickSearch& bricks);
+
+  // These are in search_instances.cpp.
+  struct Entry;
+  const InstanceMotion* pose_instance(const OpenTree& list, Instance& posed) const;
+  void put_within_nest(PoseLanes& pose);
+  void open_space(const Entry& entry);
+  Flow flow_of_instance() const;
 
   // These are in search_errands.cpp.
   void resume();
@@ -179,6 +196,10 @@ class Search {
   Space world_;
   std::vector<Origin> origins_;  // One for each errand.
   Cursor running_;               // The site and `clear` of the errand that is being run.
+
+  int32_t curve_tree_ = 0;
+  const CurvePoint* curve_points_ = nullptr;
+  CurveRay curve_ray_;
 };
 
 inline void Search::start(Cast& cast, TreeLink root) {
@@ -202,6 +223,21 @@ inline void Search::walk_from(TreeLink root) {
   space_->first_errand = static_cast<uint32_t>(errands_.size());
   stack_.push({.tree = OpenTrees::kEndOfSpace});
   stack_.push(root);
+}
+
+inline void Search::push_later_trees(uint32_t trees) {
+  if (const uint32_t later = trees & (trees - 1); later != 0)
+    stack_.push({BvhLink::to(later, 0), OpenTrees::kMoreTrees});
+}
+
+inline Search::Space& Search::inner_space() {
+  if (!space_->inner) [[unlikely]] {
+    space_->inner = std::make_unique<Space>();
+    space_->inner->outer = space_;
+    space_->inner->own_tree = space_->own_tree - static_cast<int32_t>(kRaysAtOnce);
+  }
+  space_->inner->has_to_world = false;
+  return *space_->inner;
 }
 
 inline void Search::aim_at(Space& space) {

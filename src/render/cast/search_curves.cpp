@@ -1,7 +1,6 @@
 // The part of a search that goes through trees of curves.
 
-#include "render/cast/triangle_tests.h"
-#include "scene/primitives/segment_search.h"
+#include "render/cast/search.h"
 
 namespace ferry {
 namespace {
@@ -25,42 +24,46 @@ bool may_meet(const Region& region, uint32_t segment, const RayTraits& traits) {
 
 }  // namespace
 
-// Several rays take turns, so that their waits for memory overlap.
-void Search::search_curves(std::span<const Arrival> arrivals) {
-  struct Combing {
-    Search* search;
-    const OpenTree* tree;
-    std::optional<SegmentSearch> segments;
-  };
-  constexpr size_t kAtOnce = 8;
-  std::array<Combing, kAtOnce> all;
-  std::array<Combing*, kAtOnce> order;  // The first `busy` are under way.
-  std::ranges::transform(all, order.begin(), [](Combing& combing) { return &combing; });
-  for (size_t busy = 0; busy > 0 || !arrivals.empty();) {
-    for (; !arrivals.empty() && busy < kAtOnce; arrivals = arrivals.subspan(1)) {
-      Search& search = *arrivals.front().search;
-      const auto& tree = arrivals.front().at<TimedCurveTree>();
-      const RayTraits& traits = search.cast_->traits;
-      if (!SegmentSearch::is_needed(tree, traits) ||
-          !may_meet_any(*search.leaf_tree().region, traits))
-        continue;
-      order[busy]->search = &search;
-      order[busy]->tree = &search.leaf_tree();
-      order[busy++]->segments.emplace(search.leaf_tree().region->curves, tree, search.leaf_ray());
-    }
-    for (size_t i = 0; i < busy; ++i) order[i]->segments->screen();
-    size_t kept = 0;
-    for (size_t i = 0; i < busy; ++i) {
-      Search& search = *order[i]->search;
-      const bool is_blocked =
-          order[i]->segments->meet_candidates([&](uint32_t segment, float distance) {
-            return distance > 0 &&
-                   may_meet(*order[i]->tree->region, segment, search.cast_->traits) &&
-                   search.offer<CurveSegments>(*order[i]->tree, segment, distance, false);
-          });
-      if (!is_blocked && order[i]->segments->descend()) std::swap(order[kept++], order[i]);
-    }
-    busy = kept;
+// A ray is in one such tree at a time, since all that the tree pushes is popped before anything
+// else.
+[[gnu::flatten]] void Search::enter_curves(const TimedCurveTree& timed) {
+  const OpenTree& lister = leaf_tree();
+  const RayTraits& traits = cast_->traits;
+  const KeyPair keys = KeyPair::at(traits.time, timed.spans + 1);
+  if (keys.from != timed.span || !may_meet_any(*lister.region, traits) ||
+      !curve_ray_.aim(timed.tree, ray().ray, keys.weight))
+    return;
+  const CurveView& curves = lister.region->curves;
+  curve_points_ = curves.points.data();
+  OpenTree& tree = scene_->trees[curve_tree_];
+  tree = lister;
+  tree.records = {OpenTree::Records::of(curves.nodes.data(), Step::kCurveNode),
+                  OpenTree::Records::of(curves.segments.data(), Step::kSegmentRefs,
+                                        kMaxLeafItems * sizeof(SegmentRef))};
+  stack_.push({BvhLink::to(timed.tree.root, 0), curve_tree_});
+}
+
+void Search::fetch_run(SegmentRef segment) const {
+  const CurveView& curves = scene_->trees[curve_tree_].region->curves;
+  prefetch(&curves.run_of_block[segment.point() / CurveView::kPointsInBlock]);
+  // That will name about this run, if the curves are alike.
+  prefetch_all<2 * sizeof(CurveRun)>(
+      &curves.runs[segment.point() * curves.runs.size() / curves.points.size()]);
+}
+
+void Search::meet_segments(const SegmentRef* leaf, uint32_t lanes) {
+  const OpenTree& tree = scene_->trees[curve_tree_];
+  for (const int lane : Bits(lanes)) {
+    const uint32_t segment = leaf[lane].point();
+    const std::optional<CurveHit> hit =
+        meet(StoredSegment(tree.region->curves, segment).at(curve_ray_.time()), ray().ray,
+             cast_->traits.leaves_fibre);
+    if (!hit) continue;
+    const float distance = to_float(hit->distance);
+    if (distance > 0 && distance <= stack_.limit() &&
+        may_meet(*tree.region, segment, cast_->traits) &&
+        offer<CurveSegments>(tree, segment, distance, false))
+      return;
   }
 }
 

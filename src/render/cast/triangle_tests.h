@@ -90,11 +90,13 @@ class TriangleTests {
     for (size_t first = 0; first < count; first += 8) {
       const uint32_t* const some = &candidates_[first];
       const auto leaf = [&](int lane) -> const Leaf& { return leaves_[some[lane] / 8]; };
-      const HitLanes hits =
+      HitLanes hits =
           hit_in_each_lane([&](int lane) -> const TriangleRay& { return *leaf(lane).ray; },
                            [&](int lane, int corner, int axis) {
                              return (*leaf(lane).corners)[corner].axis[axis][some[lane] % 8];
                            });
+      if (any(hits.is_in_doubt)) [[unlikely]]
+        keep_to_pieces(some, hits);
       const Floats limits = gather([&](int lane) { return leaf(lane).limit; });
       const uint32_t mask = _bzhi_u32((hits.is_hit && hits.distance <= limits).bits(),
                                       min<uint32_t>(count - first, 8));
@@ -102,6 +104,21 @@ class TriangleTests {
       kept += store_lanes(load_words(some), mask, &candidates_[kept]);
     }
     return kept;
+  }
+
+  // Step 4, for eight candidates.
+  [[gnu::noinline, gnu::cold]] void keep_to_pieces(const uint32_t* some, HitLanes& hits) const {
+    hits.distance = gather([&](int lane) {
+      if (!hits.is_in_doubt[lane]) return hits.distance[lane];
+      const Leaf& leaf = leaves_[some[lane] / 8];
+      const auto corner = [&](int which) {
+        const auto& [x, y, z] = (*leaf.corners)[which].axis;
+        return Vec3f{x[some[lane] % 8], y[some[lane] % 8], z[some[lane] % 8]};
+      };
+      return distance_in_pieces(leaf.ray->slab, {corner(0), corner(1), corner(2)},
+                                hits.distance[lane]);
+    });
+    hits.is_hit = hits.is_hit && hits.distance > 0;
   }
 
   // Drops the candidates that a mask cuts out for certain, and makes opaque those that it keeps for

@@ -8,7 +8,7 @@
 namespace ferry {
 
 // A region's curves, as traversal sees them. A leaf of `nodes` is a whole CurveTree, for a
-// SegmentSearch, and a primitive is a StoredSegment.
+// CurveRay to walk, and a primitive is a StoredSegment.
 class CurveSegments {
  public:
   struct Record {

@@ -23,7 +23,8 @@ using Primitives = KindList<Triangles, CurveSegments, MovingTriangles, Bricks>;
 // a distance that is clamped into the primitive's own box. If `offer` returns true the ray is
 // blocked, and the search returns true at once. A leaf may be searched twice, and hits come from
 // different leaves in any order. Such a kind also has the `Record`, `nodes`, `records`,
-// `fetch_surface`, `uv`, `owns` and `hash` of Triangles.
+// `fetch_surface`, `uv`, `owns` and `hash` of Triangles. Its `records` are a span, and the caster
+// prefetches a leaf's with their `fetch_surface` before it is searched.
 template <typename Kind>
 inline constexpr bool kSearchesItself =
     !std::is_same_v<Kind, Triangles> && !std::is_same_v<Kind, CurveSegments> &&

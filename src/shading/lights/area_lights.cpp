@@ -4,6 +4,7 @@
 
 #include "base/bytes.h"
 #include "geometry/overlap.h"
+#include "shading/lights/triangle_hit.h"
 
 namespace ferry {
 namespace {
@@ -29,10 +30,15 @@ auto AreaLights::with_shape(uint32_t emitter, Use use) const {
   return use(triangles_[flat - disks_.size()]);
 }
 
-std::optional<float> AreaLights::distance_to(uint32_t emitter, const Ray& ray, const SlabRay& slab,
-                                             float limit, float time) const {
+[[gnu::flatten]] std::optional<float> AreaLights::distance_to(uint32_t emitter, const Ray& ray,
+                                                              const SlabRay& slab, float limit,
+                                                              float time) const {
   if (course_of(emitter) != nullptr) [[unlikely]]
     return intersect_moving(ray, emitter, time);
+  if (emitter >= first_triangle()) {
+    return hit_emitter(triangles_[emitter - first_triangle()].corners, ray.about(anchor(emitter)),
+                       slab, limit);
+  }
   return with_shape(emitter, [&](auto& shape) -> std::optional<float> {
     // A shadow ray ends inside the tree's rounded box of its light, but mostly outside this one.
     const Interval inside = slab.cross(about_zero(shape.box(), anchor(emitter)));
@@ -381,11 +387,24 @@ std::vector<AreaLightHit> AreaLights::twins_of(const Ray& ray, const AreaLightHi
   return counted;
 }
 
-bool AreaLights::occludes(const Ray& ray, float distance, float time) const {
-  return Walk::kStop == visit_hits(ray, time, distance, [&](AreaLightHit hit) {
-           const bool blocks = hit.distance < distance && traits(hit.emitter).blocks_light();
-           return blocks ? Walk::kStop : Walk::kContinue;
-         });
+[[gnu::flatten]] bool AreaLights::occludes(const Ray& ray, float distance, float time) const {
+  if (bvh_.nodes.empty()) return false;
+  // Most shadow rays meet no light, and so must open every box. The order then saves nothing.
+  const SlabRay slab(ray);
+  std::array<BvhLink, (kMaxBvhDepth + 1) * BvhNode::kWidth> inner;
+  inner[0] = {};
+  for (int pending = 1; pending > 0;) {
+    const BvhNode& node = bvh_.nodes[inner[--pending].index()];
+    const CrossedChildren crossed = cross_children(node, slab, distance);
+    const uint32_t are_inner = (Words(widen_bytes(node.count.data())) == 0).bits();
+    pending += store_lanes(crossed.links, crossed.mask() & are_inner, &inner[pending]);
+    for (const int lane : Bits(crossed.mask() & ~are_inner)) {
+      const uint32_t emitter = bvh_.order[node.first_item + node.offset[lane]];
+      const std::optional<float> hit = distance_to(emitter, ray, slab, distance, time);
+      if (hit && *hit < distance && traits(emitter).blocks_light()) return true;
+    }
+  }
+  return false;
 }
 
 AreaLightSurface AreaLights::surface(const Receiver& from, Vec3f direction,

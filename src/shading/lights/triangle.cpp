@@ -1,5 +1,6 @@
 #include "base/sampling/warp.h"
 #include "shading/lights/flat_view.h"
+#include "shading/lights/triangle_hit.h"
 
 namespace ferry {
 namespace {
@@ -127,18 +128,7 @@ float EmitterTriangle::shadow_distance(const Ray& ray, float distance) const {
 }
 
 std::optional<float> EmitterTriangle::intersect(const Ray& ray) const {
-  const auto in_every_lane = [](Vec3f p) {
-    return Point8{{broadcast(p.x), broadcast(p.y), broadcast(p.z)}};
-  };
-  const TriangleRay sheared(ray);
-  const uint32_t passed = pass_edges(sheared, in_every_lane(corners[0]), in_every_lane(corners[1]),
-                                     in_every_lane(corners[2]));
-  if (passed == 0) return std::nullopt;
-  const CornerLanes lanes = {to_lanes(corners[0]), to_lanes(corners[1]), to_lanes(corners[2])};
-  const Interval inside = cross_own_box(sheared, lanes);
-  if (inside.empty()) return std::nullopt;
-  const float distance = hit_distance(sheared, lanes, inside);
-  return distance > 0 ? std::optional(distance) : std::nullopt;
+  return hit_emitter(corners, ray, SlabRay(ray), kInfinity);
 }
 
 SurfacePoint EmitterTriangle::surface(const Ray& ray) const {

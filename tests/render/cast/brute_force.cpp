@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "geometry/sliver.h"
+
 namespace ferry::testing {
 namespace {
 
@@ -88,6 +90,17 @@ bool moved_line_passes(const Ray& ray, const Triangle& p) {
   return left % 3 == 0;
 }
 
+// It looks at the pieces for every hit, where a caster does so only for one that is in doubt.
+float moved_into_pieces(const Ray& ray, const Triangle& p, float t) {
+  std::vector<float> places;
+  for (const Box& piece : pieces_of_sliver(p)) {
+    if (const std::optional<Span> span = pass_box(ray, piece))
+      places.push_back(std::clamp(t, span->near, span->far));
+  }
+  if (places.empty()) return 0;
+  return std::ranges::min(places, {}, [&](float place) { return std::abs(place - t); });
+}
+
 std::optional<float> distance_to(const Ray& ray, const Triangle& p) {
   if (!line_passes(ray, p)) return std::nullopt;
   const std::optional<Span> span = pass_box(ray, own_box_of(p));
@@ -95,7 +108,8 @@ std::optional<float> distance_to(const Ray& ray, const Triangle& p) {
   const Vec3d normal = cross(to_double(p[1]) - to_double(p[0]), to_double(p[2]) - to_double(p[0]));
   const auto to_plane = static_cast<float>(dot(to_double(p[0]) - to_double(ray.origin), normal) /
                                            dot(to_double(ray.direction), normal));
-  const float t = std::isnan(to_plane) ? span->near : std::clamp(to_plane, span->near, span->far);
+  float t = std::isnan(to_plane) ? span->near : std::clamp(to_plane, span->near, span->far);
+  if (t > 0 && is_sliver(p)) t = moved_into_pieces(ray, p, t);
   return t > 0 ? std::optional(t) : std::nullopt;
 }
 

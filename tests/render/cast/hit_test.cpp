@@ -126,6 +126,46 @@ TEST_P(Hits, EqualBruteForceHoweverTheSceneIsCut) {
   EXPECT_GT(tied, kRays / 10) << "too few rays test the choice by id";
 }
 
+// The wires are few among the specks, so that regions are cut through them. Their corners are on a
+// grid, which puts many aimed rays exactly in their planes.
+TEST_P(Hits, OnLongWiresEqualBruteForceHoweverTheSceneIsCut) {
+  constexpr uint32_t kWires = 30;
+  Mesh mesh{.id = 1, .material = std::make_shared<Material>()};
+  const auto on_grid = [&] {
+    const Vec3f far = to_float(random_direction(random_)) * 8.0f;
+    return Vec3f{std::round(far.x), std::round(far.y), std::round(far.z)};
+  };
+  for (uint32_t index = 0; index < 25 * kWires; ++index) {
+    const bool is_wire = index < kWires;
+    const Vec3f start =
+        is_wire ? on_grid() : to_float(random_direction(random_)) * random_.uniform(1, 8);
+    const Vec3f end = start + on_grid() * (is_wire ? 1.0f : 0x1p-5f);
+    mesh.positions.insert(mesh.positions.end(),
+                          {start, end, end + on_grid() / to_float(64U << index % 12)});
+    mesh.triangles.push_back({3 * index, 3 * index + 1, 3 * index + 2});
+  }
+  const SourceScene scene{{transformed(mesh, setting_.transform())}};
+  const auto triangles = world_triangles(scene);
+  const BruteForce brute_force(scene);
+  std::list<Traced> cuts;
+  for (const Cut& cut : {Cut{}, Cut{8 * kKilobyte}, Cut{kKilobyte}}) cuts.emplace_back(scene, cut);
+
+  int on_wires = 0;
+  for (int number = 0; number < 20'000; ++number) {
+    const uint32_t wire = random_.below(kWires);
+    const Ray ray = aimed_ray(static_cast<Aim>(number % kAimCount), triangles[wire],
+                              3 * setting_.scale, random_);
+    const BruteForce::Closest expected = brute_force.closest(ray);
+    on_wires += expected.id == triangle_id(0, mesh.id, wire) ? 1 : 0;
+    for (Traced& cut : cuts) {
+      const Hit hit = cut.closest(ray);
+      ASSERT_EQ(std::pair(hit.distance, hit.id), std::pair(expected.distance, expected.id))
+          << describe(ray) << " in " << cut.region_count() << " regions";
+    }
+  }
+  EXPECT_GT(on_wires, 200);
+}
+
 TEST_P(Hits, ShadowRaysAreBlockedExactlyBeyondTheClosestHit) {
   for (const Cut& cut : {Cut{}, Cut{kKilobyte}, Cut{kKilobyte, true}}) {
     Traced traced(scene_, cut);

@@ -1,7 +1,8 @@
-#include "scene/primitives/segment_search.h"
+#include "scene/primitives/curve_segments.h"
 
 #include "bake/placed_mesh.h"
 #include "bake/primitives/curve_welding.h"
+#include "geometry/curves/curve_ray.h"
 #include "support/baked_scene.h"
 #include "support/chi_square.h"
 
@@ -68,20 +69,33 @@ Found nearest_of_all(const Region& region, const Ray& ray, float time) {
 }
 
 void search(const Region& region, const Ray& ray, float time, Found& nearest) {
-  const TriangleRay aimed(ray);
-  const RayTraits traits{.time = time};
-  const auto offer = [&](uint32_t primitive, float distance) {
-    nearest = std::min(nearest, {distance, CurveSegments::records(region)[primitive].index});
-    return false;
+  const CurveView& curves = region.curves;
+  const auto search_leaf = [&](const CurveRay& aimed, std::span<const SegmentRef> leaf) {
+    for (const int lane : Bits(aimed.screen(curves.points.data(), leaf, nearest.first))) {
+      const uint32_t point = leaf[lane].point();
+      if (const auto hit = meet(StoredSegment(curves, point).at(aimed.time()), ray, false)) {
+        nearest = std::min(nearest,
+                           {to_float(hit->distance), CurveSegments::records(region)[point].index});
+      }
+    }
   };
-  walk_bvh(CurveSegments::nodes(region), aimed.slab, nearest.first, [&](uint32_t leaf, uint32_t) {
-    const TimedCurveTree& tree = region.curves.trees[leaf];
-    if (!SegmentSearch::is_needed(tree, traits)) return Walk::kContinue;
-    SegmentSearch segments(region.curves, tree,
-                           {aimed, nearest.first, traits, 0, Goal::kClosestHit});
-    while (segments.descend()) {
-      segments.screen();
-      segments.meet_candidates(offer);
+  walk_bvh(CurveSegments::nodes(region), SlabRay(ray), nearest.first, [&](uint32_t leaf, uint32_t) {
+    const TimedCurveTree& timed = curves.trees[leaf];
+    const KeyPair keys = KeyPair::at(time, timed.spans + 1);
+    CurveRay aimed;
+    if (keys.from != timed.span || !aimed.aim(timed.tree, ray, keys.weight)) return Walk::kContinue;
+    std::vector<std::pair<BvhLink, float>> pending = {{BvhLink::to(timed.tree.root, 0), 0}};
+    while (!pending.empty()) {
+      const auto [link, entry] = pending.back();
+      pending.pop_back();
+      if (entry > nearest.first) continue;
+      if (link.is_leaf()) {
+        search_leaf(aimed, curves.segments.subspan(link.index(), link.count()));
+        continue;
+      }
+      const CrossedChildren crossed = aimed.cross(curves.nodes[link.index()], nearest.first);
+      for (const int lane : Bits(crossed.mask()))
+        pending.emplace_back(crossed.link(lane), crossed.entries[lane]);
     }
     return Walk::kContinue;
   });
