@@ -18,6 +18,9 @@ constexpr uint64_t kMaxBacklog = 4 * kBlobChunkBytes;
 // A page of reports has about this many tile states. Each job counts as kStatesForAJob more.
 constexpr int kStatesInAPage = 4096;
 constexpr int kStatesForAJob = 16;
+// A report lists all of a job's states. Long ones are spaced out, so that they take a small share
+// of the worker's time and of the leader's, however large the film.
+constexpr Duration kSpacingForAState = 10us;
 
 }  // namespace
 
@@ -116,7 +119,8 @@ void LeaderLink::say_goodbye(std::function<void()> on_heard) {
 }
 
 void LeaderLink::beat_soon() {
-  next_beat_.ring_by(last_beat_ + heartbeat_spacing(context_.cluster.live_workers.size()));
+  const Duration spacing = heartbeat_spacing(context_.cluster.live_workers.size());
+  next_beat_.ring_by(last_beat_ + std::max(spacing, kSpacingForAState * last_states_));
 }
 
 // A token bucket, which gains one token in each usual spacing.
@@ -170,6 +174,8 @@ void LeaderLink::beat() {
   heartbeat.set_leadership(leadership_);
   heartbeat.set_revision(revision_);
   add_reports(heartbeat);
+  last_states_ = 0;
+  for (const pb::JobReport& report : heartbeat.jobs()) last_states_ += report.tiles_size();
 
   last_beat_ = context_.runtime.now();
   heartbeat.set_unled_ms(

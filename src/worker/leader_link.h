@@ -68,6 +68,7 @@ class LeaderLink {
   uint64_t last_page_ = 0;  // The sequence number that ended the last page of deferred reports.
   const Instant started_ = context_.runtime.now();
   Instant last_beat_;
+  int last_states_ = 0;  // The tile states in the last heartbeat.
   Instant last_plan_;
   std::map<Address, Instant> greetings_;  // From standbys, which find out if they can reach it.
   bool has_data_ = true;                  // As of the last heartbeat.

@@ -115,6 +115,8 @@ class Worker::Parts {
       case pb::Request::kMakeLightCache: return folder_.make(request.make_light_cache(), respond);
       case pb::Request::kFoldCells: return folder_.serve(request.fold_cells(), respond);
       case pb::Request::kSteal: return respond(scheduler_.serve(request.steal()));
+      case pb::Request::kListStolen: return respond(home_.list_stolen(request.list_stolen()));
+      case pb::Request::kRollCall: return rays_.serve(request.roll_call(), std::move(respond));
       case pb::Request::kBake:
         bakes_.set_reserve(request.reserve());
         return bakes_.serve(std::move(*request.mutable_bake()), respond,
@@ -202,7 +204,7 @@ class Worker::Parts {
 
   // The home asks the other two whether each of its pieces is still wanted, so it comes last.
   void review_pieces() {
-    scheduler_.review();  // O(this keeper's tiles in the jobs being traced)
+    scheduler_.review();  // O(open units + amended tiles)
     stealer_.review();    // O(victims that have refused)
     home_.review();       // O(open attempts + bundles in the inbox)
   }
@@ -212,8 +214,8 @@ class Worker::Parts {
     if (!is_whole) peers = context_.cluster.live_workers;
     for (const uint32_t gone : live_workers.gone()) peers.erase(static_cast<WorkerNumber>(gone));
     for (const pb::Peer& peer : live_workers.peers())
-      peers[static_cast<WorkerNumber>(peer.number())] = {peer.address(), peer.session(),
-                                                         peer.drained(), peer.is_no_relay()};
+      peers[static_cast<WorkerNumber>(peer.number())] = {
+          peer.address(), peer.session(), peer.drained(), peer.is_no_relay(), peer.is_relieved()};
     bool any_lost = false;
     for (const auto& [number, peer] : context_.cluster.live_workers) {
       const auto now = peers.find(number);

@@ -256,7 +256,7 @@ std::string BusyDisks::play() {
 }
 
 TEST(BusyDisks, HaveLittleTracedTwiceThoughATenthOfTheWorkersAreKilled) {
-  testing::known_bug<BusyDisks>("busy-disks-repeat-work");
+  for (uint64_t timing = 0; timing < 8; ++timing) EXPECT_EQ(BusyDisks(timing).play(), "") << timing;
 }
 
 }  // namespace

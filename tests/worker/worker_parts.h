@@ -113,6 +113,9 @@ struct WorkerParts {
   std::function<pb::Response(const pb::ReadPages&)> serve_pages;
   Duration time_for_pages{};
   size_t steals_heard = 0;
+  // How it answers roll calls.
+  std::vector<uint32_t> held_attempts;
+  Duration time_for_roll_calls{};
   Endpoint endpoint{
       process,
       transport,
@@ -123,6 +126,12 @@ struct WorkerParts {
                time_for_pages,
                [respond, pages = serve_pages(request.read_pages())] { respond(pages); });
          }
+         if (request.has_roll_call()) {
+           pb::Response answer;
+           answer.mutable_attempts()->Add(held_attempts.begin(), held_attempts.end());
+           return process.after(time_for_roll_calls, [respond, answer] { respond(answer); });
+         }
+         if (request.has_list_stolen()) return respond(home.list_stolen(request.list_stolen()));
          if (!request.has_steal()) return storage.serve(std::move(request), respond);
          ++steals_heard;
          respond(scheduler.serve(request.steal()));

@@ -7,6 +7,9 @@ namespace {
 constexpr Duration kLongestGap = 1s;
 // Workers that are casting rays report some at least this often.
 constexpr Duration kLongestLull = 5s;
+// A turn may read dozens of regions in a row, and a state then takes several calls on each keeper.
+// Where most disks are slow, work that was moved would only have to make those calls again.
+constexpr int kDiskCallsToGetOn = 100;
 // How long a job may be in the way at first: if its turns are long, if it starves a job that is
 // ahead of it, and if it only takes up room.
 constexpr Duration kTimeForLongTurns = 5s;
@@ -72,7 +75,8 @@ void StallWatch::review(const FilmLedger& film, Effort effort) {
   if (effort.rays > effort_.rays) cast_at_ = now;
   effort_ = effort;
   review_reliefs();
-  if (idle_ >= doubled(kPatience, times_blamed_) && !is_only_slow(film)) blame(film);
+  const Duration patience = kPatience + kDiskCallsToGetOn * membership_.usual_disk_wait();
+  if (idle_ >= doubled(patience, times_blamed_) && !is_only_slow(film)) blame(film);
 }
 
 // Finished pieces add up to units in the end, unless they are being traced over and over. Blame

@@ -287,9 +287,10 @@ void Membership::list_live_workers() {
     std::optional<pb::Peer>& listing = member.listing;
     const bool relays =
         !member.has_notice && !member.is_straggler && !member.crawls && !member.is_drained();
+    const bool relieved = member.crawls || is_relieved(static_cast<WorkerNumber>(record.number()));
     const bool is_current = listing && listing->session() == record.session() &&
                             listing->drained() == member.is_drained() &&
-                            listing->is_no_relay() != relays;
+                            listing->is_no_relay() != relays && listing->is_relieved() == relieved;
     if (member.is_up() ? is_current : !listing) continue;
     member.listing_revision = revision_;
     listing.reset();
@@ -299,6 +300,7 @@ void Membership::list_live_workers() {
     listing->set_session(record.session());
     listing->set_drained(member.is_drained());
     listing->set_is_no_relay(!relays);
+    listing->set_is_relieved(relieved);
   }
 }
 

@@ -68,6 +68,7 @@ class Membership {
     return standing(worker) == Standing::kRelieved || standing(worker) == Standing::kUnfit;
   }
   double speed(WorkerNumber worker) const { return traits_[worker].speed; }
+  Duration usual_disk_wait() const { return speeds_.usual_disk_wait(); }
   DiskLedger& disks() const { return context_.disks; }
   bool has_a_store() const { return context_.store.exists(); }
   bool reaches_the_store(WorkerNumber worker) const {

@@ -12,7 +12,8 @@ constexpr double kNearlyAll = 0.8;
 constexpr double kSlowness = 3;  // Of a straggler.
 constexpr size_t kPowersKept = 7;
 
-double lower_median(std::vector<double> values) {
+template <typename Value>
+Value lower_median(std::vector<Value> values) {
   std::ranges::sort(values);
   return values[(values.size() - 1) / 2];
 }
@@ -21,6 +22,7 @@ double lower_median(std::vector<double> values) {
 
 void Speeds::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat, Instant now) {
   Gauge& gauge = gauges_[worker];
+  gauge.disk_wait = 1ms * heartbeat.recent_disk_wait_ms();
   if (now - gauge.since < kReportDelay) return;
   const Totals totals{static_cast<double>(heartbeat.rays_traced()),
                       seconds(Duration(heartbeat.busy_microseconds())),
@@ -60,6 +62,9 @@ double Speeds::usual(double Gauge::*figure) const {
 }
 
 std::vector<WorkerNumber> Speeds::review(Instant now, uint64_t needed_memory) {
+  std::vector<Duration> disk_waits;
+  for (const auto& [worker, gauge] : gauges_) disk_waits.push_back(gauge.disk_wait);
+  usual_disk_wait_ = disk_waits.empty() ? Duration{} : lower_median(std::move(disk_waits));
   const double usual_rate = usual(&Gauge::rate);
   const double usual_power = usual(&Gauge::lasting_power);
   std::vector<WorkerNumber> stragglers;
@@ -73,6 +78,7 @@ std::vector<WorkerNumber> Speeds::review(Instant now, uint64_t needed_memory) {
   for (auto& [worker, gauge] : gauges_) {
     if (gauge.is_judged) continue;
     gauge.is_judged = true;
+    if (usual_disk_wait_ >= kReportDelay) continue;
     double ratio = max(gauge.rate / usual_rate, gauge.power / usual_power);
     if (ratio >= kNearlyAll) ratio = 1;
     // Most of the CPU time of a worker that is nearly idle is not its threads'.

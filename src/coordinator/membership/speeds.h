@@ -18,6 +18,9 @@ namespace ferry {
 // may trace half the farm's rays. The measure is therefore the power that the usual worker has
 // shown that it can keep up.
 //
+// While most disks are slow, nobody is judged: a thread that waits for a region seems slow too, and
+// its work would wait as long elsewhere.
+//
 // A straggler would hold up the rays of all the others, so it is relieved of its regions and tiles,
 // and only steals. If that gives no measurement, it is tried again later, with exponential backoff.
 class Speeds {
@@ -33,6 +36,8 @@ class Speeds {
   // What each of its threads counts for, which is one at most. It changes only for a difference
   // that is large and lasts, so that the same tiles go to the same workers from job to job.
   double weight(WorkerNumber worker) const;
+  // How long the median worker's disk has lately kept a call waiting.
+  Duration usual_disk_wait() const { return usual_disk_wait_; }
 
  private:
   struct Totals {
@@ -52,6 +57,7 @@ class Speeds {
     double power = 0;  // Kernel probes a busy second.
     double load = 0;   // The share of its threads' time in which they had work.
     bool is_judged = true;
+    Duration disk_wait{};  // As of its last heartbeat.
 
     std::vector<double> powers;  // What it kept up through each of its last few measurements,
     double lasting_power = 0;    // and their median.
@@ -65,6 +71,7 @@ class Speeds {
   double usual(double Gauge::*figure) const;
 
   std::map<WorkerNumber, Gauge> gauges_;
+  Duration usual_disk_wait_{};
 };
 
 }  // namespace ferry

@@ -277,6 +277,8 @@ class LoadSimulation {
     report.cache_seconds = max(info.trained_at() - info.submitted_at(), 0.0);
     if (report.cache_seconds > 0) report.handover_seconds = handover_seconds(job);
     report.preview_seconds = info.previewed_at() - info.submitted_at();
+    if (nearly_started_at_.contains(job))
+      report.tail_seconds = report.seconds - seconds(nearly_started_at_.at(job) - start);
     report.hops_a_path =
         static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
     report.share_traced_again = paths_started(job) / static_cast<double>(info.paths()) - 1;
@@ -303,9 +305,10 @@ class LoadSimulation {
       longest = max(longest, machine->running->worker->queued_ray_bytes());
     longest_queue_ = max(longest_queue_, longest);
     const double started = paths_started(job) / load_.width / load_.height / load_.samples;
-    timeline_.log("load", "{:.2f} s: {:.1f}% started, {:.0f} s of work, longest queue {}",
+    timeline_.log("load", "{:.2f} s: {:.1f}% started, {:.2f} s of work, longest queue {}",
                   seconds(timeline_.now() - start), 100 * started, busy_seconds(),
                   format_size(longest));
+    if (started >= 0.95) nearly_started_at_.try_emplace(job, timeline_.now());
     if (started > load_.fault_at) {
       strike(fault);
       fault = LoadScenario::Fault::kNone;
@@ -324,9 +327,15 @@ class LoadSimulation {
         for (auto& [machine, work] : work_.rbegin()->second) work.meets_impossible_rays = true;
         return;
       case LoadScenario::Fault::kLoseHottestMachine:
+      case LoadScenario::Fault::kFreezeHottestMachine:
         const std::string domain = hottest_worker().domain;
         for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) {
-          if (machine->domain == domain) farm_.lose(*machine);
+          if (machine->domain != domain) continue;
+          if (fault == LoadScenario::Fault::kLoseHottestMachine) {
+            farm_.lose(*machine);
+          } else {
+            machine->running->process.pause();
+          }
         }
     }
   }
@@ -365,6 +374,7 @@ class LoadSimulation {
   const Subject subject_;
   const Scenario scenario_;
   std::map<uint32_t, std::map<const Machine*, TracedWork>> work_;  // By job.
+  std::map<uint32_t, Time> nearly_started_at_;
   Sightings sightings_;
   Timeline timeline_;
   RandomStream random_ = timeline_.story_stream("finals");

@@ -15,7 +15,14 @@ namespace ferry::simulator {
 // their compute turns, messages and loops take CPU time. The tracing and TCP are models, so a
 // run shows idleness, retries and queues, and says nothing of pixels or disks.
 struct LoadScenario {
-  enum class Fault { kNone, kLoseHottestMachine, kLoseLeader, kBreakLinks, kDamageScene };
+  enum class Fault {
+    kNone,
+    kLoseHottestMachine,
+    kFreezeHottestMachine,
+    kLoseLeader,
+    kBreakLinks,
+    kDamageScene
+  };
 
   uint64_t seed = 1;
   uint32_t workers = 400;
@@ -71,6 +78,7 @@ struct FrameReport {
   // From the training's last ray to the frame's first, on the worker that began last.
   double handover_seconds = 0;
   double preview_seconds = 0;
+  double tail_seconds = 0;  // From when 95% of its paths had been started.
   uint64_t paths = 0;
   double hops_a_path = 0;
   // These three are what the tracers did, whatever the roles report.

@@ -10,10 +10,12 @@ namespace {
 
 void add_options(CLI::App& app, LoadScenario& load) {
   using enum LoadScenario::Fault;
-  const std::map<std::string, LoadScenario::Fault> faults = {{"none", kNone},
-                                                             {"lose-hottest", kLoseHottestMachine},
-                                                             {"lose-leader", kLoseLeader},
-                                                             {"break-links", kBreakLinks}};
+  const std::map<std::string, LoadScenario::Fault> faults = {
+      {"none", kNone},
+      {"lose-hottest", kLoseHottestMachine},
+      {"freeze-hottest", kFreezeHottestMachine},
+      {"lose-leader", kLoseLeader},
+      {"break-links", kBreakLinks}};
   app.option_defaults()->always_capture_default();
   app.add_option("rounds", load.rounds,
                  "Frames, one after another: waterfront, aerial, market, or relit for the last "
@@ -55,12 +57,12 @@ void add_options(CLI::App& app, LoadScenario& load) {
 }
 
 void print(const std::vector<FrameReport>& reports, bool with_counters) {
-  fmt::print("{:<12}{:>9}{:>7}{:>9}{:>7}{:>7}{:>14}{:>15}\n", "VIEW", "SECONDS", "PILOT", "PREVIEW",
-             "IDLE", "HOPS", "TRACED AGAIN", "LONGEST QUEUE");
+  fmt::print("{:<12}{:>9}{:>7}{:>9}{:>6}{:>7}{:>7}{:>14}{:>15}\n", "VIEW", "SECONDS", "PILOT",
+             "PREVIEW", "TAIL", "IDLE", "HOPS", "TRACED AGAIN", "LONGEST QUEUE");
   for (const FrameReport& frame : reports) {
-    fmt::print("{:<12}{:9.2f}{:7.2f}{:9.2f}{:6.0f}%{:7.2f}{:13.2f}%{:>15}\n", frame.view,
-               frame.seconds, frame.pilot_seconds, frame.preview_seconds, 100 * frame.idle_share,
-               frame.hops_a_path, 100 * frame.share_traced_again,
+    fmt::print("{:<12}{:9.2f}{:7.2f}{:9.2f}{:6.2f}{:6.0f}%{:7.2f}{:13.2f}%{:>15}\n", frame.view,
+               frame.seconds, frame.pilot_seconds, frame.preview_seconds, frame.tail_seconds,
+               100 * frame.idle_share, frame.hops_a_path, 100 * frame.share_traced_again,
                format_size(frame.longest_queue_bytes));
     if (frame.cache_seconds > 0) {
       fmt::print(

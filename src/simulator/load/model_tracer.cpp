@@ -28,12 +28,6 @@ Pixel row_of(Pixel pixel) {
   return {static_cast<uint16_t>(pixel.x - pixel.x % TrafficModel::kCellSide), pixel.y};
 }
 
-// The share of a path's time that a trail saves. What is left depends on where the new shadows
-// fall.
-double relight_saving(Pixel pixel) {
-  return 0.4 + 0.03 * static_cast<double>(hash_of(pixel.x / 128, pixel.y / 128) % 11);
-}
-
 }  // namespace
 
 ModelTracer::ModelTracer(const LoadedJob& job, WorkerNumber self, Process& process,
@@ -94,6 +88,8 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
       last_row_ = row;
       last_routes_.clear();
       is_relit_ = was_traced_here(row_of(pixel), range.first_sample);
+      const double saving = is_relit_ ? model_.relight_saving(frame_->shot, pixel) : 0;
+      row_saving_ = 1 - model_.relative_cost(frame_->shot, pixel) * (1 - saving);
       const Stretch start{0, model_.first_region(frame_->shot, pixel)};
       for (uint32_t i = 0; i < range.samples; ++i)
         last_routes_.push_back(begin(pixel, static_cast<uint16_t>(range.first_sample + i), start));
@@ -109,9 +105,8 @@ void ModelTracer::start_paths(Attempt attempt, const PathRange& range) {
     }
     if (credit > 0) outbox_.add_credit(attempt, pixel, credit * kWholeCredit);
     steps_ += steps;
-    if (!is_relit_) continue;
-    relit_steps_ += steps;
-    spared_steps_ += steps * relight_saving(pixel);
+    if (is_relit_) relit_steps_ += steps;
+    spared_steps_ += steps * row_saving_;
   }
 }
 

@@ -61,9 +61,10 @@ class ModelTracer final : public Tracer {
   std::optional<std::tuple<Pixel, uint32_t>> last_row_;
   std::vector<Stretch> last_routes_;
   bool is_relit_ = false;  // That row.
+  double row_saving_ = 0;  // The share of the usual time that its steps do not take.
   uint64_t steps_ = 0;     // In this turn.
   uint64_t relit_steps_ = 0;
-  double spared_steps_ = 0;  // What the time that those saved is worth.
+  double spared_steps_ = 0;  // What the time that those and cheap rows saved is worth.
 };
 
 }  // namespace ferry::simulator

@@ -28,6 +28,8 @@ constexpr auto kShapes = std::to_array<TrafficModel::Shape>({
     measured("grove", 3.5),
     measured("cloud", 11.5),
     measured("fur", 11.0),
+    {"skyline", 8, 0.5, 0.1, 0.15F, 3, 0.4F, 600, 1.6, true},
+    {"field", 8, 0.5, 0, 0, 0, 0, 0, 0, true},
 });
 
 // Interleaves the bits, so that cells which are close on the screen get numbers that are close.
@@ -36,6 +38,11 @@ uint32_t morton_code(uint32_t x, uint32_t y) {
   for (int bit = 0; bit < 8; ++bit)
     code |= (x >> bit & 1) << 2 * bit | (y >> bit & 1) << (2 * bit + 1);
   return code;
+}
+
+// A number below 8 that is the same all over one of `columns` x `columns` parts of the image.
+uint32_t dice_of_part(const Shot& shot, Pixel pixel, uint32_t columns) {
+  return hash_of(columns, pixel.x * columns / shot.width, pixel.y * columns / shot.height) % 8;
 }
 
 }  // namespace
@@ -96,6 +103,20 @@ Shot TrafficModel::shot() const {
   shot.bounces = 8;
   shot.clamp = 10;  // As in the harbor's shots.
   return shot;
+}
+
+// The top fifth is sky. The rest has large parts and small ones, whose costs differ 25-fold.
+double TrafficModel::relative_cost(const Shot& shot, Pixel pixel) const {
+  constexpr std::array kFactors{0.5, 0.6, 0.7, 0.8, 1.0, 1.2, 1.6, 2.5};
+  if (!shape_.is_uneven) return 1;
+  if (pixel.y < shot.height / 5) return 0.1;
+  return kFactors[dice_of_part(shot, pixel, 5)] * kFactors[dice_of_part(shot, pixel, 23)];
+}
+
+// What is left depends on where the new shadows fall.
+double TrafficModel::relight_saving(const Shot& shot, Pixel pixel) const {
+  if (shape_.is_uneven) return 0.1 + 0.1 * dice_of_part(shot, pixel, 7);
+  return 0.4 + 0.03 * static_cast<double>(hash_of(pixel.x / 128, pixel.y / 128) % 11);
 }
 
 uint32_t TrafficModel::first_region(const Shot& shot, Pixel pixel) const {

@@ -31,6 +31,7 @@ class TrafficModel {
     float hot_share;   // Those that go to a region that the whole frame needs, by Zipf's law.
     uint32_t hot_regions;
     double zipf_exponent;
+    bool is_uneven = false;  // Whether its paths cost more in some parts of the image.
   };
 
   // Throws BadInput if there is no such view.
@@ -42,6 +43,11 @@ class TrafficModel {
 
   Shot shot() const;
   double step_microseconds() const { return shape_.path_microseconds / kSteps; }
+
+  // What the pixel's paths cost, beside the usual.
+  double relative_cost(const Shot& shot, Pixel pixel) const;
+  // The share of that which a trail saves.
+  double relight_saving(const Shot& shot, Pixel pixel) const;
 
   bool has_hops() const { return shape_.span > 0; }
   uint32_t first_region(const Shot& shot, Pixel pixel) const;

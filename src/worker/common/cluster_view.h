@@ -17,6 +17,7 @@ struct ClusterView {
     uint32_t session = 0;
     bool drained = false;
     bool is_no_relay = drained;
+    bool is_relieved = false;
 
     friend bool operator==(const Peer&, const Peer&) = default;
   };
@@ -41,6 +42,10 @@ struct ClusterView {
   bool is_drained() const {
     const auto self = live_workers.find(number);
     return self != live_workers.end() && self->second.drained;
+  }
+  bool is_relieved(WorkerNumber worker) const {
+    const auto peer = live_workers.find(worker);
+    return peer != live_workers.end() && peer->second.is_relieved;
   }
   // Returns null if the worker is not up.
   const Address* address_of(uint32_t worker) const {

@@ -49,6 +49,10 @@ class RayInbox {
 
   void drop_if(const std::function<bool(const Ticket&)>& is_useless);
 
+  void for_each_ticket(const auto& visit) const {
+    for (const auto& [key, bundle] : bundles_)
+      bundle.for_each_share([&](const Ticket& ticket, ByteView) { visit(ticket); });
+  }
   bool has_first_pass(uint32_t job) const;
   std::vector<uint32_t> jobs() const;
   size_t memory() const { return memory_; }

@@ -47,6 +47,12 @@ class PageFetcher {
   // Reports a source that has kept the job waiting for very long.
   void describe(uint32_t job, pb::JobReport& report) const;
 
+  void for_each_ticket(const auto& visit) const {
+    for (const auto& [page, wanted] : wanted_) {
+      for (const ParkedHit& hit : wanted.hits) visit(hit.ticket);
+    }
+    for (const ParkedHit& hit : ready_) visit(hit.ticket);
+  }
   size_t waiting_memory() const { return memory_; }
   size_t waiting_memory(uint32_t job) const;
   size_t waiting_hits() const { return hits_; }

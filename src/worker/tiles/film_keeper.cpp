@@ -13,6 +13,7 @@ constexpr size_t kMaxWaitingReads = 1024;
 constexpr uint64_t kMostBytesARead = 4 * kMegabyte;
 constexpr Duration kTimeARead = 1s;
 constexpr int kLeastTilesARead = 4;
+constexpr size_t kTilesInARotation = 512;
 
 }  // namespace
 
@@ -27,9 +28,8 @@ FilmKeeper::FilmKeeper(const WorkerContext& context, Disk& disk,
   lifetime_.every(context.runtime, 30s, [this] { store_.scrub(200ms); });
   lifetime_.every(context.runtime, 1s, [this] {
     store_.reread();
-    for (const auto& entry : films_) {
-      drop_old_states(entry.first);
-      find_wanted(entry.first);
+    for (auto& [job, film] : films_) {
+      for (const uint32_t tile : film.for_upkeep.take(film.tiles)) review_tile(job, tile);
     }
     fetch_wanted();
   });
@@ -40,10 +40,12 @@ void FilmKeeper::apply(const pb::JobPlan& plan) {
   if (plan.amends_tiles()) {
     for (const pb::TilePlan& tile : plan.tiles()) {
       const auto old = std::ranges::lower_bound(film.tiles, tile.tile(), {}, &pb::TilePlan::tile);
-      if (old != film.tiles.end() && old->tile() == tile.tile()) *old = tile;
+      if (old == film.tiles.end() || old->tile() != tile.tile()) continue;
+      *old = tile;
+      film.for_the_scheduler.marked.insert(tile.tile());
     }
   } else {
-    film = {.tiles = {plan.tiles().begin(), plan.tiles().end()}};
+    film = {.tiles = {plan.tiles().begin(), plan.tiles().end()}, .listing = ++listings_};
     std::ranges::sort(film.tiles, {}, &pb::TilePlan::tile);
     for (const pb::TilePlan& tile : plan.tiles()) {
       if (tile.duty() == pb::TilePlan::FIRST) film.own.push_back(tile.tile());
@@ -54,19 +56,29 @@ void FilmKeeper::apply(const pb::JobPlan& plan) {
   // Only now, so that the next report shows all that this plan will ever delete.
   for (const pb::TilePlan& tile : plan.tiles()) {
     if (tile.is_spare()) store_.drop_below({plan.job(), tile.tile(), tile.recorded() + 1});
+    review_tile(plan.job(), tile.tile());
   }
-  drop_old_states(plan.job());
-  find_wanted(plan.job());
   fetch_wanted();
 }
 
-// Deletes the states below each tile's recorded count. A tile whose recorded state was lost is
-// being traced again and is below that count, so it keeps its latest state.
-void FilmKeeper::drop_old_states(JobId job) {
-  for (const pb::TilePlan& tile : films_.at(job).tiles) {
-    const uint32_t progress = max(store_.highest(job, tile.tile()), tile.best());
-    store_.drop_below({job, tile.tile(), min(tile.recorded(), progress)});
-  }
+std::vector<uint32_t> FilmKeeper::Agenda::take(std::span<const pb::TilePlan> tiles) {
+  std::vector<uint32_t> taken(marked.begin(), marked.end());
+  marked.clear();
+  for (size_t left = min(tiles.size(), kTilesInARotation); left > 0; --left)
+    taken.push_back(tiles[next_in_rotation++ % tiles.size()].tile());
+  return taken;
+}
+
+// Deletes the states below the tile's recorded count. A tile whose recorded state was lost is
+// being traced again and is below that count, so it keeps its latest state. A tile that lacks a
+// state stays on the agenda, since its fetch may fail.
+void FilmKeeper::review_tile(JobId job, uint32_t tile) {
+  const pb::TilePlan* plan = plan_of(job, tile);
+  if (plan == nullptr) return;
+  store_.drop_below({job, tile, min(plan->recorded(), progress(job, tile))});
+  if (plan->duty() == pb::TilePlan::NONE || !lacks(job, *plan)) return;
+  wanted_.insert({plan->duty() == pb::TilePlan::SECOND, job, tile});
+  films_.at(job).for_upkeep.marked.insert(tile);
 }
 
 void FilmKeeper::forget_job(JobId job) {
@@ -78,6 +90,17 @@ std::span<const uint32_t> FilmKeeper::own_tiles(JobId job) const {
   const auto film = films_.find(job);
   if (film == films_.end()) return {};
   return film->second.own;
+}
+
+uint64_t FilmKeeper::listing_of(JobId job) const {
+  const auto film = films_.find(job);
+  return film == films_.end() ? 0 : film->second.listing;
+}
+
+std::vector<uint32_t> FilmKeeper::take_tiles_to_review(JobId job) {
+  const auto film = films_.find(job);
+  if (film == films_.end()) return {};
+  return film->second.for_the_scheduler.take(film->second.tiles);
 }
 
 pb::TilePlan::Yield FilmKeeper::yield_of(JobId job, uint32_t tile) const {
@@ -102,7 +125,10 @@ bool FilmKeeper::has_reached_a_goal(JobId job) {
     return tile.duty() == pb::TilePlan::NONE || highest_kept(job, tile.tile()) >= film.goal;
   };
   bool has_reached = false;
-  while (film.goal <= film.samples && std::ranges::all_of(film.tiles, is_there)) {
+  while (film.goal <= film.samples) {
+    while (film.at_goal < film.tiles.size() && is_there(film.tiles[film.at_goal])) ++film.at_goal;
+    if (film.at_goal < film.tiles.size()) break;
+    film.at_goal = 0;
     film.goal = max(film.goal + 1, film.samples);
     has_reached = true;
   }
@@ -254,13 +280,6 @@ bool FilmKeeper::lacks(JobId job, const pb::TilePlan& plan) const {
   if (plan.best() > store_.highest(job, plan.tile())) return true;
   return plan.best() > 0 && plan.best() == plan.recorded() &&
          !store_.has({job, plan.tile(), plan.best()});
-}
-
-void FilmKeeper::find_wanted(JobId job) {
-  for (const pb::TilePlan& plan : films_.at(job).tiles) {
-    if (plan.duty() != pb::TilePlan::NONE && lacks(job, plan))
-      wanted_.insert({plan.duty() == pb::TilePlan::SECOND, job, plan.tile()});
-  }
 }
 
 void FilmKeeper::fetch_wanted() {

@@ -25,6 +25,11 @@ class FilmKeeper {
 
   // Returns the tiles that this worker is first keeper of, in the order of the plan.
   std::span<const uint32_t> own_tiles(JobId job) const;
+  // A number that changes whenever that list may have.
+  uint64_t listing_of(JobId job) const;
+  // Returns the tiles whose progress or yield may have changed since the last call: those that
+  // plans have amended, and a few more in rotation, since a damaged state goes without notice.
+  std::vector<uint32_t> take_tiles_to_review(JobId job);
   pb::TilePlan::Yield yield_of(JobId job, uint32_t tile) const;
   // The sample count at which the tile's next unit starts: that of the furthest state that is here
   // or is being fetched.
@@ -54,12 +59,23 @@ class FilmKeeper {
   TileStore& store() { return store_; }
 
  private:
+  // The tiles that a recurring review must look at. Its work does not grow with the film.
+  struct Agenda {
+    std::set<uint32_t> marked;
+    size_t next_in_rotation = 0;
+
+    std::vector<uint32_t> take(std::span<const pb::TilePlan> tiles);
+  };
   struct Film {
     std::vector<pb::TilePlan> tiles;  // Sorted by tile number.
     std::vector<uint32_t> own;
+    uint64_t listing = 0;
+    Agenda for_the_scheduler;
+    Agenda for_upkeep;
     JobId refines = 0;
     uint32_t samples = 0;
-    uint32_t goal = 1;  // The count that its tiles are next to reach: 1, and then `samples`.
+    uint32_t goal = 1;   // The count that its tiles are next to reach: 1, and then `samples`.
+    size_t at_goal = 0;  // The first so many tiles have reached it.
   };
 
   // First keepers fetch first, so that every tile has one copy that stays before any has two.
@@ -78,9 +94,8 @@ class FilmKeeper {
   void start_reads();
   void pace_reads(int count, Duration took);
   void read(const pb::ReadTiles& request, const Endpoint::Respond& respond);
-  void drop_old_states(JobId job);
+  void review_tile(JobId job, uint32_t tile);
   bool lacks(JobId job, const pb::TilePlan& plan) const;
-  void find_wanted(JobId job);
   void fetch_wanted();
   void receive_for(JobId job, JobId asked_for, ByteView state);
 
@@ -89,6 +104,7 @@ class FilmKeeper {
   TileStore store_;
   std::map<JobId, Film> films_;
   std::set<Want> wanted_;  // Tiles that may have a better state elsewhere.
+  uint64_t listings_ = 0;
   int fetches_ = 0;
   std::deque<std::pair<pb::ReadTiles, Endpoint::Respond>> waiting_reads_;
   int tiles_a_read_ = kMaxTilesPerRequest;

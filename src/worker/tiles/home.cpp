@@ -6,7 +6,7 @@
 namespace ferry {
 namespace {
 
-constexpr size_t kTasksPerThread = 128;
+constexpr size_t kTasksPerThread = 512;
 constexpr uint64_t kPathsPerBundle = 128;
 // To prevent starvation, one piece in this many goes to the job that has waited longest for one.
 constexpr uint64_t kPiecesInARound = 16;
@@ -27,17 +27,12 @@ constexpr uint64_t kLastPathsPerThread = 1 << 17;
 constexpr Duration kReleasePeriod = 25ms;
 constexpr uint64_t kLeastReleasePerThread = 512;  // In rays, for each pass that has deferred rays.
 
-// An attempt that has credit out restarts if it hears nothing for this long. The first timeout
-// applies after a loss has been reported. The second is a last resort, and is long so that it does
-// not expire on rays that are queued behind more urgent ones. Each restart doubles both, up to
-// a limit. The second has no limit while it keeps expiring, or very costly rays would never finish.
-constexpr Duration kPatienceAfterALoss = 1s;
+// The roll is called for an attempt that has heard nothing for this long. The first time applies
+// after a loss has been reported, and is about what a ray takes from one busy worker to another.
+// The second is for a loss that nobody has noticed. Each restart doubles both, since the rays may
+// be with a relieved worker that nobody else can stand in for.
+constexpr Duration kPatienceAfterALoss = 600ms;
 constexpr Duration kPatience = 12s;
-// What a job has learnt of late rays is halved after this many times as long.
-constexpr int kPatienceMemory = 8;
-// A home that has not looked at its deadlines for this long was paused, and not merely busy.
-constexpr Duration kOwnPause = 8s;
-constexpr size_t kAbandonedPerThread = 8 * kTasksPerThread;
 // A piece whose rays contradict the scene this often fails its job. The pauses add up to 5 s.
 constexpr uint32_t kMostImpossibilities = 10;
 // For this long after a worker's death, the statistics blame retries on that death.
@@ -201,8 +196,7 @@ Home::Task* Home::open_task(const Candidates& candidates) {
                               piece->first_sample,
                               piece->samples(shot),
                               frame.credit.from_camera(),
-                              frame.clamp},
-            context_.runtime.now()};
+                              frame.clamp}};
   const size_t bytes = task.attempt.sums_bytes();
   Holding& holding = holdings_[task.ticket.job];
   ++holding.tasks;
@@ -221,7 +215,7 @@ bool Home::start_paths(Task& task, size_t jobs) {
   const uint64_t room = room_in_window(task.ticket.job, jobs);
   if (room == 0) return false;
 
-  if (attempt.credit_out() == 0) task.last_news = now;
+  task.last_news = now;
   // One bundle's split samples must leave a small home room to defer the bundle's own rays.
   const uint64_t may_split =
       1 + context_.budget.split_samples() / max<size_t>(attempt.split_bytes_per_path(), 1);
@@ -296,7 +290,7 @@ void Home::receive(const Run& run) {
     return;
   }
   const auto task = find(run.ticket);
-  if (task == tasks_.end()) return note_lateness(run.ticket);
+  if (task == tasks_.end()) return;
   task->second.last_news = context_.runtime.now();
   switch (run.kind) {
     case RunKind::kResults: return add_results_to(task, run.records);
@@ -304,22 +298,6 @@ void Home::receive(const Run& run) {
     case RunKind::kImpossible: return retry_or_fail(task, text_of(run.records));
     default: return restart(task, &JobCounters::untraceable_paths, true);
   }
-}
-
-// News of an attempt that was given up for its silence shows that the farm is slower than that. On
-// an overloaded farm losses are reported all the time, and each needless restart adds to the load.
-// But if the piece has ended meanwhile, the restart paid, and the news is from a peer that froze.
-void Home::note_lateness(const Ticket& ticket) {
-  const auto abandoned = abandoned_.find(ticket.attempt);
-  if (abandoned == abandoned_.end() || abandoned->second.ticket != ticket) return;
-  const auto is_its_task = [&](const auto& entry) {
-    return entry.second.first_attempt == abandoned->second.first_attempt;
-  };
-  if (std::ranges::any_of(tasks_, is_its_task)) {
-    LeastPatience& least = holdings_[ticket.job].*abandoned->second.timeout;
-    least = {std::max(least.time, 2 * abandoned->second.patience), context_.runtime.now()};
-  }
-  abandoned_.erase(abandoned);
 }
 
 void Home::add_results_to(Tasks::iterator task, ByteView records) {
@@ -344,20 +322,17 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
     stealer_.give_back(piece, attempt.sums());
   }
   stats_.counters(job).finished_paths += attempt.paths();
-  note_piece_time(task->second);
   close(task);
-  holdings_[job].after_a_loss.relax(context_.runtime.now());
-  holdings_[job].last_resort.relax(context_.runtime.now());
 }
 
-// On a crowded farm all pieces take long and end together, so the first homes to be idle would find
-// all the other pieces overdue. A piece's time therefore fades only as fast as it grew, unless it
-// may have waited for lost rays or for another job.
-void Home::note_piece_time(const Task& finished) {
-  if (finished.first_attempt != finished.ticket.attempt || context_.cluster.lineup.size() > 1)
-    return;
-  const Instant now = context_.runtime.now();
-  piece_time_fades_at_ = now + (now - finished.opened_at);
+pb::Response Home::list_stolen(uint32_t keeper) const {
+  pb::Response response;
+  const auto list = [&](const Piece& piece) {
+    if (piece.keeper == keeper) piece.write(*response.add_pieces());
+  };
+  for (const auto& [number, task] : tasks_) list(task.piece);
+  std::ranges::for_each(stealer_.in_hand(), list);
+  return response;
 }
 
 // Rays that are merely lost are retried for as long as it takes, since the farm may mend.
@@ -375,11 +350,6 @@ void Home::retry_or_fail(Tasks::iterator task, std::string_view refusal) {
       "bake the scene again",
       piece.tile, kMostImpossibilities);
   context_.runtime.after({}, [this, piece, reason] { loader_.fail(piece.job, reason); });
-}
-
-// This waits for a finished piece, so that the patience cannot run out on every attempt.
-void Home::LeastPatience::relax(Instant now) {
-  if (now - changed >= kPatienceMemory * time) *this = {time / 2, now};
 }
 
 // Only an overcommitted home can lack the room to defer rays, and must then shed the attempt. All
@@ -445,43 +415,38 @@ void Home::check_invariants() const {
 void Home::check_deadlines() {
   check_invariants();
   const Instant now = context_.runtime.now();
-  Instant oldest = now;
-  for (const auto& [number, task] : tasks_) oldest = std::min(oldest, task.opened_at);
-  scheduler_.note_oldest_own_piece(std::max(now - oldest, piece_time_fades_at_ - now));
+  const auto is_silent = [&](const auto& entry) { return was_silent_at(entry.second, now); };
+  if (roll_call_.is_under_way() || std::ranges::none_of(tasks_, is_silent)) return;
+  roll_call_.start([this, now](const RollCall::Attempts& held) { restart_the_lost(held, now); });
+}
+
+bool Home::was_silent_at(const Task& task, Instant time) const {
+  if (task.attempt.credit_out() == 0 || task.deferred_runs > 0) return false;
+  const Duration patience = task.ticket.attempt < first_unsuspected_
+                                ? backed_off(kPatienceAfterALoss, task.timeouts)
+                                : kPatience * (1 << min(task.timeouts, 20U));
+  return time - task.last_news >= patience;
+}
+
+void Home::restart_the_lost(const RollCall::Attempts& held, Instant called_at) {
+  const Instant now = context_.runtime.now();
   for (auto next = tasks_.begin(); next != tasks_.end();) {
     const auto task = next++;
-    const Task& own = task->second;
-    if (own.attempt.credit_out() == 0 || own.deferred_runs > 0) continue;
-    const Duration silence = now - own.last_news;
-    const Holding& holding = holdings_[own.ticket.job];
-    const Duration least = holding.after_a_loss.time;
-    const Duration after_a_loss = std::max(least, backed_off(kPatienceAfterALoss, own.restarts));
-    const Duration last_resort =
-        std::max({least, holding.last_resort.time, backed_off(kPatience, own.restarts),
-                  kPatience * (1 << min(own.timeouts, 20U))});
-    if (task->first < first_unsuspected_ && silence >= after_a_loss) {
-      const bool follows_a_death = now - last_worker_lost_ < kAftermath;
-      abandon(task, follows_a_death ? &JobCounters::lost_worker_paths : &JobCounters::dropped_paths,
-              &Holding::after_a_loss, after_a_loss);
-    } else if (silence >= last_resort) {
-      ++task->second.timeouts;
+    Task& own = task->second;
+    if (held.contains(task->first)) own.last_news = now;
+    if (!was_silent_at(own, called_at)) continue;
+    ++own.timeouts;
+    RetryCounter cause = now - last_worker_lost_ < kAftermath ? &JobCounters::lost_worker_paths
+                                                              : &JobCounters::dropped_paths;
+    if (task->first >= first_unsuspected_) {
+      cause = &JobCounters::timed_out_paths;
       ++stats_.counters(own.ticket.job).silent_pieces;
       context_.runtime.warn("tile {} of job {} heard nothing for {:.1f} s, and starts again",
                             LogField("tile", own.piece.tile), LogField("job", own.ticket.job),
-                            seconds(silence));
-      abandon(task, &JobCounters::timed_out_paths, &Holding::last_resort, last_resort);
+                            seconds(now - own.last_news));
     }
+    restart(task, cause, false);
   }
-  last_check_ = now;
-}
-
-void Home::abandon(Tasks::iterator task, RetryCounter cause, Timeout timeout, Duration patience) {
-  // A silence in which the home itself was paused says nothing about the farm.
-  if (context_.runtime.now() - last_check_ < kOwnPause)
-    abandoned_[task->first] = {task->second.ticket, timeout, patience, task->second.first_attempt};
-  if (abandoned_.size() > kAbandonedPerThread * context_.options.threads)
-    abandoned_.erase(abandoned_.begin());
-  restart(task, cause, false);
 }
 
 void Home::restart(Tasks::iterator task, RetryCounter cause, bool backs_off) {

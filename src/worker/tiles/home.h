@@ -6,6 +6,7 @@
 #include "worker/status/thread_meter.h"
 #include "worker/tiles/attempt_shelf.h"
 #include "worker/tiles/credit_window.h"
+#include "worker/tiles/roll_call.h"
 #include "worker/tiles/tile_scheduler.h"
 #include "worker/tiles/work_stealer.h"
 
@@ -19,9 +20,8 @@ namespace ferry {
 // delays them. If the home has no room either, it drops their attempt's unfinished pixels, and
 // traces those later.
 //
-// A ray is never sent twice. If some may have been lost, their attempt takes a new ticket, so that
-// late results are ignored, and traces its unfinished pixels again. Late results do make the home
-// more patient with that job's attempts.
+// A ray is never sent twice. If an attempt is silent, and a RollCall finds none of its rays, it
+// takes a new ticket, so that late results are ignored, and traces its unfinished pixels again.
 class Home {
  public:
   // `wake` asks for `feed` to be called soon.
@@ -30,7 +30,7 @@ class Home {
 
   // Drops the pieces that their keepers no longer want, and asks to be fed.
   void review();
-  // Restarts the attempts that have been silent for too long. Call it a few times a second.
+  // Calls the roll if an attempt has been silent for long. Call it a few times a second.
   void check_deadlines();
   bool has_first_pass_work(JobId job) const { return scheduler_.next_pass(job) == 0; }
   // Starts paths until `paths` of them wait in the inbox, or the window is full. New pieces come
@@ -40,6 +40,11 @@ class Home {
   void feed(size_t paths, std::span<const uint32_t> lineup);
   // Takes a run of results or returned rays, or a report of a loss.
   void receive(const Run& run);
+  void note_turn(JobId job, size_t started, uint64_t casts, Duration time) {
+    scheduler_.note_turn(job, started, casts, time);
+  }
+  // Tells a keeper which of its pieces this worker is still working on.
+  pb::Response list_stolen(uint32_t keeper) const;
   // Resets the attempts' backoff, and restarts nothing. A death is reported like any other loss,
   // and `check_deadlines` then restarts the attempts that fall silent.
   void reset_backoff_after_a_loss();
@@ -63,24 +68,15 @@ class Home {
     Piece piece;
     Ticket ticket;
     Attempt attempt;
-    Instant opened_at;
     Instant last_news;
     Instant not_before;
     uint32_t restarts = 0;
     uint32_t timeouts = 0;
     uint32_t impossibilities = 0;
     uint32_t deferred_runs = 0;
-    uint64_t split_bytes = 0;                 // As last counted.
-    uint32_t first_attempt = ticket.attempt;  // It names the task through its restarts.
+    uint64_t split_bytes = 0;  // As last counted.
   };
   using Tasks = std::map<uint32_t, Task>;  // By the number of the attempt.
-  // Twice the longest patience that has proved too short.
-  struct LeastPatience {
-    Duration time{};
-    Instant changed;
-
-    void relax(Instant now);
-  };
   // One job's share of the home's credit, memory and tasks.
   struct Holding {
     uint64_t credit = 0;
@@ -88,19 +84,9 @@ class Home {
     uint64_t split_bytes = 0;
     uint64_t tasks = 0;
     uint64_t last_served = 0;  // The value of `pieces_taken_` at the job's last piece.
-    LeastPatience after_a_loss;
-    LeastPatience last_resort;  // It is kept apart, so that it cannot slow a recovery.
     std::map<uint32_t, DeferredRays> deferred;  // By pass.
 
     uint64_t deferred_bytes() const;
-  };
-  using Timeout = LeastPatience Holding::*;
-  // An attempt that was restarted when it had been silent for `patience`.
-  struct Abandoned {
-    Ticket ticket;
-    Timeout timeout = nullptr;
-    Duration patience{};
-    uint32_t first_attempt = 0;  // Of its task.
   };
   struct Candidates {
     std::span<const uint32_t> lineup;
@@ -123,14 +109,13 @@ class Home {
   bool start_paths(Task& task, size_t jobs);
 
   Tasks::iterator find(const Ticket& ticket);
-  void note_lateness(const Ticket& ticket);
   void add_results_to(Tasks::iterator task, ByteView records);
-  void note_piece_time(const Task& finished);
   void retry_or_fail(Tasks::iterator task, std::string_view refusal);
   void defer(Tasks::iterator task, const Run& run);
   void release_deferred();
   void check_invariants() const;
-  void abandon(Tasks::iterator task, RetryCounter cause, Timeout timeout, Duration patience);
+  bool was_silent_at(const Task& task, Instant time) const;
+  void restart_the_lost(const RollCall::Attempts& held, Instant called_at);
   void restart(Tasks::iterator task, RetryCounter cause, bool backs_off);
   void give_up(Tasks::iterator task);
   void trim_shelf();
@@ -148,10 +133,10 @@ class Home {
   CreditWindow window_;
 
   Tasks tasks_;
-  AttemptShelf shelf_;                       // It has only the room that the tasks leave.
-  std::set<uint32_t> startable_;             // The tasks that have paths to start.
-  std::map<uint32_t, Holding> holdings_;     // By job number.
-  std::map<uint32_t, Abandoned> abandoned_;  // The latest, by the number of the attempt.
+  AttemptShelf shelf_;                    // It has only the room that the tasks leave.
+  std::set<uint32_t> startable_;          // The tasks that have paths to start.
+  std::map<uint32_t, Holding> holdings_;  // By job number.
+  RollCall roll_call_{context_};
   uint64_t pieces_taken_ = 0;
   uint64_t sums_bytes_ = 0;
   uint64_t split_bytes_ = 0;
@@ -159,8 +144,6 @@ class Home {
   uint32_t next_attempt_ = 0;
   uint32_t first_unsuspected_ = 0;  // Attempts below this number were out when a loss was reported.
   Instant last_worker_lost_;
-  Instant piece_time_fades_at_;
-  Instant last_check_ = context_.runtime.now();
   std::vector<uint32_t> urgent_jobs_;
   CoalescingTimer next_release_;
 };

@@ -7,8 +7,6 @@
 namespace ferry {
 namespace {
 
-// A piece takes tens of milliseconds: enough to be worth a message, but little to lose or wait for.
-constexpr uint64_t kPathsInAPiece = 4096;
 constexpr uint64_t kRaysInAPath = 16;
 constexpr size_t kUnitsPerThread = 64;
 constexpr int kMaxPiecesInASteal = 64;
@@ -17,56 +15,74 @@ constexpr uint64_t kShelfShare = 6;
 constexpr uint64_t kLeastShelfBytes = 128 * kKilobyte;
 // Long enough for a thief to load a job that starts again, and claim the pieces that it had.
 constexpr Duration kReservation = 1s;
-
-// A stolen piece is overdue after this many times the usual time for a piece, as measured on stolen
-// pieces, on the taker's own and on the keeper's own. Each speculation doubles the wait.
-constexpr int kLateness = 3;
-constexpr Duration kFirstStolenTime = 500ms;
-constexpr Duration kLeastStolenTime = 80ms;
-constexpr Duration kMostStolenTime = 4s;
+constexpr float kShareToPutOffClaims = 0.8F;
+// A thief that has had a piece for this long is asked whether it still does.
+constexpr Duration kTimeToCheckOnAThief = 1s;
 
 }  // namespace
 
 TileScheduler::TileScheduler(const WorkerContext& context, JobStats& stats, const JobLoader& loader,
                              FilmKeeper& keeper, std::function<void()> wake)
-    : context_(context),
-      stats_(stats),
-      loader_(loader),
-      keeper_(keeper),
-      wake_(std::move(wake)),
-      stolen_time_(kFirstStolenTime) {}
+    : context_(context), stats_(stats), loader_(loader), keeper_(keeper), wake_(std::move(wake)) {}
 
 void TileScheduler::review() {
   shelve_units_of_stopped_jobs();
-  next_units_.clear();
+  std::erase_if(patches_,
+                [&](const auto& entry) { return loader_.ready_by_id(entry.first) == nullptr; });
   for (const JobId job : loader_.planned()) {
     if (const LoadedJob* loaded = loader_.ready(job_number(job))) plan_units(*loaded);
   }
-  const Duration elapsed = context_.runtime.now() - last_review_;
-  last_review_ += elapsed;
-  const std::vector<uint32_t>& lineup = context_.cluster.lineup;
   for (auto& [from, unit] : units_) {
-    // The rays of a job that is not first queue behind others everywhere, so its pieces age at an
-    // eighth of the rate. Otherwise most of them would be overdue by the time that the job is
-    // first.
-    const bool is_first = !lineup.empty() && lineup.front() == job_number(from.job);
     for (Slot& slot : unit.slots) {
-      if (!is_first) slot.given_at += std::min(elapsed, last_review_ - slot.given_at) * 7 / 8;
-      const bool is_lost = context_.cluster.address_of(slot.thief) == nullptr;
-      if (is_lost && !slot.is_here && !slot.is_done) slot = {.former = slot.former};
+      if (slot.is_done || slot.thief == kNoWorker) continue;
+      if (context_.cluster.address_of(slot.thief) == nullptr) {
+        slot.thief = kNoWorker;
+      } else if (context_.runtime.now() - slot.seen_at >= kTimeToCheckOnAThief) {
+        check_on(slot.thief);
+      }
     }
   }
   commit_traced();
+}
+
+// The answer follows any result that the thief has sent. One that does not answer is asked again,
+// until the leader takes it out.
+void TileScheduler::check_on(WorkerNumber thief) {
+  if (!being_checked_.insert(thief).second) return;
+  pb::Request request;
+  request.set_list_stolen(context_.cluster.number);
+  context_.endpoint.call(*context_.cluster.address_of(thief), std::move(request), kSlowCallTimeout,
+                         [this, thief, now = context_.runtime.now()](const pb::Response& listing) {
+                           being_checked_.erase(thief);
+                           if (listing.error().empty()) free_the_unlisted(thief, now, listing);
+                         });
+}
+
+void TileScheduler::free_the_unlisted(WorkerNumber thief, Instant asked_at,
+                                      const pb::Response& listing) {
+  for (const pb::Piece& piece : listing.pieces()) {
+    const auto unit = units_.find({piece.job(), piece.tile(), piece.first_sample()});
+    Slot* slot =
+        unit == units_.end() ? nullptr : unit->second.slots.find(piece.top(), piece.rows());
+    if (slot != nullptr && slot->thief == thief) slot->seen_at = context_.runtime.now();
+  }
+  for (auto& [from, unit] : units_) {
+    for (Slot& slot : unit.slots) {
+      if (slot.thief == thief && slot.seen_at < asked_at) slot.thief = kNoWorker;
+    }
+  }
+  wake_();
 }
 
 void TileScheduler::shelve_units_of_stopped_jobs() {
   for (auto next = units_.begin(); next != units_.end();) {
     const auto entry = next++;
     if (entry->second.committing || loader_.ready_by_id(entry->first.job) != nullptr) continue;
-    std::vector<Slot>& slots = entry->second.slots;
+    Slots& slots = entry->second.slots;
     for (Slot& slot : slots) {
-      const WorkerNumber home = slot.is_here ? context_.cluster.number : slot.thief;
-      slot = {.is_done = slot.is_done, .former = slot.times_given > 0 ? home : slot.former};
+      if (!slot.is_free()) slot.former = slot.is_here ? context_.cluster.number : slot.thief;
+      slot.is_here = false;
+      slot.thief = kNoWorker;
     }
     // A unit with no finished piece is worth the least.
     shelf_.insert(std::ranges::any_of(slots, &Slot::is_done) ? shelf_.end() : shelf_.begin(),
@@ -86,8 +102,7 @@ void TileScheduler::shelve_units_of_stopped_jobs() {
 
 void TileScheduler::count_as_discarded(const TileStateName& from, const Unit& unit) {
   uint64_t rows = 0;
-  for (uint32_t index = 0; index < unit.slots.size(); ++index)
-    rows += unit.slots[index].is_done ? unit.rows_of(index) : 0;
+  for (const Slot& slot : unit.slots) rows += slot.is_done ? slot.rows : 0;
   stats_.count_discarded(job_number(from.job),
                          rows * unit.sums->rect().width() * (unit.end - from.samples));
 }
@@ -107,39 +122,62 @@ void TileScheduler::plan_units(const LoadedJob& job) {
   }
   std::erase_if(shelf_, is_its_own);
 
+  std::vector<uint32_t> tiles = keeper_.take_tiles_to_review(job.id);
+  const uint64_t listing = keeper_.listing_of(job.id);
+  if (!patches_.contains(job.id) || patches_.at(job.id).listing != listing) {
+    const std::span<const uint32_t> own = keeper_.own_tiles(job.id);
+    const PieceSize size = patches_.contains(job.id) ? patches_.at(job.id).piece_size : PieceSize();
+    patches_.insert_or_assign(job.id, Patch{listing, {own, job.frame->shot.samples}, {}, size});
+    tiles.assign(own.begin(), own.end());
+  }
+  for (const auto& [from, unit] : units_) {
+    if (from.job == job.id) tiles.push_back(from.tile);
+  }
+  for (const uint32_t tile : tiles) plan_tile(job, tile);
+}
+
+// Drops the units that do not follow on from any state here, since they could never be committed.
+void TileScheduler::plan_tile(const LoadedJob& job, uint32_t tile) {
   const Shot& shot = job.frame->shot;
-  const std::span<const uint32_t> tiles = keeper_.own_tiles(job.id);
-  std::set<TileStateName> in_line;
-  for (uint32_t position = 0; position < tiles.size(); ++position) {
-    TileStateName next{job.id, tiles[position], keeper_.progress(job.id, tiles[position])};
-    const pb::TilePlan::Yield yield = keeper_.yield_of(job.id, next.tile);
-    for (; units_.contains(next); next.samples = units_.at(next).end) {
-      in_line.insert(next);
-      units_.at(next).is_hurried = yield == pb::TilePlan::HURRY;
-    }
-    if (yield != pb::TilePlan::KEEP) continue;
-    if (next.samples < shot.samples && next.tile < film_tiles(shot.window()).count()) {
-      next_units_.insert(
-          {{job.id, pass_of(next.samples, shot.samples)}, position, next.tile, next.samples});
+  Patch& patch = patches_.at(job.id);
+  const bool is_own = patch.next.has_tile(tile) && tile < film_tiles(shot.window()).count();
+  const pb::TilePlan::Yield yield = keeper_.yield_of(job.id, tile);
+  uint32_t first = is_own ? keeper_.progress(job.id, tile) : shot.samples;
+  const auto end = units_.upper_bound({job.id, tile, UINT32_MAX});
+  for (auto next = units_.lower_bound({job.id, tile}); next != end;) {
+    const auto entry = next++;
+    auto& [from, unit] = *entry;
+    if (from.samples == first) {
+      first = unit.end;
+      unit.is_hurried = yield == pb::TilePlan::HURRY;
+    } else if (!unit.committing) {
+      count_as_discarded(from, unit);
+      units_.erase(entry);
     }
   }
-  // Drop the units that do not follow on from any state here. They could never be committed.
-  std::erase_if(units_, [&](const auto& entry) {
-    const auto& [from, unit] = entry;
-    if (from.job != job.id || unit.committing || in_line.contains(from)) return false;
-    count_as_discarded(from, unit);
-    return true;
-  });
+  if (!is_own) return;
+  if (yield == pb::TilePlan::KEEP) {
+    patch.yielding.erase(tile);
+    patch.next.set_first(tile, first);
+  } else {
+    patch.yielding.insert(tile);
+    patch.next.set_first(tile, shot.samples);
+  }
+}
+
+const NextUnits::Next* TileScheduler::next_unit(JobId job) const {
+  const auto patch = patches_.find(job);
+  if (patch == patches_.end() || patch->second.next.in_order().empty()) return nullptr;
+  return &*patch->second.next.in_order().begin();
 }
 
 void TileScheduler::describe(JobId job, pb::JobReport& report) const {
   const auto is_its_own = [&](const auto& entry) { return entry.first.job == job; };
   const bool is_ready = loader_.ready_by_id(job) != nullptr;
   report.set_opens_units(is_ready || std::ranges::any_of(shelf_, is_its_own));
-  if (!is_ready) return;
+  if (!is_ready || !patches_.contains(job)) return;
   const TileStore& store = keeper_.store();
-  for (const uint32_t tile : keeper_.own_tiles(job)) {
-    if (keeper_.yield_of(job, tile) == pb::TilePlan::KEEP) continue;
+  for (const uint32_t tile : patches_.at(job).yielding) {
     if (units_.lower_bound({job, tile}) == units_.lower_bound({job, tile + 1}) &&
         store.highest_synced(job, tile) == store.highest(job, tile))
       report.add_yielded_tiles(tile);
@@ -161,20 +199,16 @@ void TileScheduler::commit_traced() {
   }
 }
 
-std::optional<Piece> TileScheduler::take(JobId job) { return give(own_home(), {job}); }
+std::optional<Piece> TileScheduler::take(JobId job) { return give(context_.cluster.number, {job}); }
 
 uint32_t TileScheduler::next_pass(JobId job) const {
-  const std::optional<Choice> choice = choose(own_home(), {job});
+  const std::optional<Choice> choice = choose(context_.cluster.number, {job});
   return choice ? choice->rank.pass : kNoPass;
 }
 
 uint64_t TileScheduler::paths_left(JobId job) const {
-  const LoadedJob* loaded = loader_.ready_by_id(job);
-  if (loaded == nullptr) return 0;
-  const uint32_t samples = loaded->frame->shot.samples;
-  uint64_t left = 0;
-  for (const NextUnit& next : next_units_) left += next.rank.job == job ? samples - next.first : 0;
-  return left * kTileSide * kTileSide;
+  const auto patch = patches_.find(job);
+  return patch == patches_.end() ? 0 : patch->second.next.samples_left() * kTileSide * kTileSide;
 }
 
 float TileScheduler::share_left(JobId job) const {
@@ -186,7 +220,8 @@ float TileScheduler::share_left(JobId job) const {
 }
 
 Wait TileScheduler::cause_of_waiting() const {
-  if (next_units_.empty()) return Wait::kForRays;
+  if (std::ranges::none_of(patches_, [&](const auto& entry) { return next_unit(entry.first); }))
+    return Wait::kForRays;
   if (!keeper_.has_room()) return Wait::kForKeepers;
   uint64_t bytes = 0;
   size_t committing = 0;
@@ -208,25 +243,45 @@ pb::Response TileScheduler::serve(const pb::Steal& request) {
       thief == context_.cluster.number) {
     return response;
   }
-  for (const pb::Piece& claim : request.claims()) {
-    if (claim.job() != job->id || response.pieces_size() == kMaxPiecesInASteal) break;
-    if (const auto piece = give_claimed(thief, Piece::from(claim, context_.cluster.number)))
-      piece->write(*response.add_pieces());
-  }
-  if (!request.claims().empty()) return response;
+  if (!request.claims().empty()) return serve_claims(request);
   const bool is_behind = share_left(job->id) > request.share_left();
   const WorkRank bound{job->id, is_behind ? kNoPass : request.before_pass()};
-  for (uint32_t paths = 0;
-       paths < request.paths() && response.pieces_size() < kMaxPiecesInASteal;) {
-    const std::optional<Piece> piece = give({thief, 1ms * request.piece_milliseconds()}, bound);
+  const uint64_t wanted =
+      min<uint64_t>(request.paths(), max(request.threads(), 1U) * paths_in_a_piece(job->id) / 2);
+  for (uint64_t paths = 0; paths < wanted && response.pieces_size() < kMaxPiecesInASteal;) {
+    const std::optional<Piece> piece = give(thief, bound);
     if (!piece) break;
     piece->write(*response.add_pieces());
     paths += piece->paths(job->frame->shot);
   }
+  response.set_has_nothing_to_give(next_unit(job->id) == nullptr);
   return response;
 }
 
-std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, WorkRank bound) const {
+// A keeper that is well ahead of the thief puts its claims off, unless the thief has left their
+// pass.
+pb::Response TileScheduler::serve_claims(const pb::Steal& request) {
+  pb::Response response;
+  const auto patch = patches_.find(request.job());
+  if (patch == patches_.end()) return response;
+  patch->second.is_claimed = true;
+  const uint32_t samples = loader_.ready_by_id(request.job())->frame->shot.samples;
+  if (pass_of(request.claims(0).first_sample(), samples) >= request.before_pass() &&
+      share_left(request.job()) < kShareToPutOffClaims * request.share_left()) {
+    response.set_tiles_left(request.claims_size());
+    return response;
+  }
+  const auto thief = static_cast<WorkerNumber>(request.thief());
+  for (const pb::Piece& claim : request.claims()) {
+    if (claim.job() != request.job() || response.pieces_size() == kMaxPiecesInASteal) break;
+    if (const auto piece = give_claimed(thief, Piece::from(claim, context_.cluster.number)))
+      piece->write(*response.add_pieces());
+  }
+  return response;
+}
+
+std::optional<TileScheduler::Choice> TileScheduler::choose(WorkerNumber taker,
+                                                           WorkRank bound) const {
   std::optional<Choice> best;
   const auto consider = [&](const Choice& choice) {
     if (choice.rank >= bound) return;
@@ -235,22 +290,20 @@ std::optional<TileScheduler::Choice> TileScheduler::choose(Taker taker, WorkRank
   };
   for (const auto& [from, unit] : units_) {
     if (from.job != bound.job) continue;
-    for (uint32_t index = 0; index < unit.slots.size(); ++index) {
-      if (unit.slots[index].is_done) continue;
-      if (unit.slots[index].times_given == 0) {
-        if (is_reserved(unit, unit.slots[index], taker.number)) continue;
-        const bool is_its_own = unit.opened_by == taker.number;
+    for (const Slot& slot : unit.slots) {
+      if (slot.is_free() && !is_reserved(unit, slot, taker)) {
+        const bool is_its_own = unit.opened_by == taker;
         consider({unit.rank, is_its_own ? Preference::kItsOwnUnit : Preference::kAnothersUnit, from,
-                  index});
+                  slot.top});
         break;
       }
-      if (is_overdue(unit, unit.slots[index], taker))
-        consider({unit.rank, Preference::kSpeculation, from, index});
+      if (may_be_raced(unit, slot, taker))
+        consider({unit.rank, Preference::kSpeculation, from, slot.top});
     }
   }
-  const auto next = next_units_.lower_bound({{bound.job, 0}});
-  if (next != next_units_.end() && next->rank < bound && has_room_for(bound.job))
-    consider({next->rank, Preference::kNewUnit});
+  const NextUnits::Next* next = next_unit(bound.job);
+  if (next != nullptr && next->pass < bound.pass && has_room_for(bound.job))
+    consider({{bound.job, next->pass}, Preference::kNewUnit});
   return best;
 }
 
@@ -260,16 +313,22 @@ bool TileScheduler::is_reserved(const Unit& unit, const Slot& slot, WorkerNumber
          context_.cluster.address_of(slot.former) != nullptr;
 }
 
-bool TileScheduler::is_overdue(const Unit& unit, const Slot& slot, Taker taker) const {
-  // The keeper's own home retries its losses by itself, and a second worker would only wait for the
-  // same servers. But a straggler is raced at once, and is no measure of a piece's time.
-  if (slot.is_here && (!unit.is_hurried || taker.number == context_.cluster.number)) return false;
-  if (slot.is_here && slot.times_given == 1) return true;
-  if (slot.thief == taker.number) return false;
-  const Duration usual =
-      std::max({stolen_time_, taker.piece_time, unit.is_hurried ? Duration{} : own_piece_time_});
-  const Duration patience = backed_off(kLateness * usual, slot.times_given - 1);
-  return context_.runtime.now() - slot.given_at >= patience;
+// A piece that is slow on a sound worker waits for other workers' rays or pages, as it would
+// anywhere.
+bool TileScheduler::may_be_raced(const Unit& unit, const Slot& slot, WorkerNumber taker) const {
+  const ClusterView& cluster = context_.cluster;
+  if (slot.is_done || (slot.is_here && (!unit.is_hurried || taker == cluster.number))) return false;
+  if (slot.thief == kNoWorker) return slot.is_here;
+  return cluster.is_relieved(slot.thief) && !cluster.is_relieved(taker);
+}
+
+void TileScheduler::note_turn(JobId job, size_t started, uint64_t casts, Duration time) {
+  if (patches_.contains(job)) patches_.at(job).piece_size.note(started, casts, time);
+}
+
+uint64_t TileScheduler::paths_in_a_piece(JobId job) const {
+  return (patches_.contains(job) ? patches_.at(job).piece_size : PieceSize())
+      .paths(paths_left(job));
 }
 
 bool TileScheduler::has_room_for(JobId job) const {
@@ -312,9 +371,7 @@ bool TileScheduler::must_leave_room_for_the_first(JobId job) const {
   const LoadedJob* first = lineup.empty() ? nullptr : loader_.ready(lineup.front());
   if (first == nullptr || first->id == job) return false;
   const auto open = units_.lower_bound({first->id});
-  const auto next = next_units_.lower_bound({{first->id, 0}});
-  return (open == units_.end() || open->first.job != first->id) && next != next_units_.end() &&
-         next->rank.job == first->id;
+  return (open == units_.end() || open->first.job != first->id) && next_unit(first->id) != nullptr;
 }
 
 bool TileScheduler::has_a_unit_of_a_job_behind(JobId job) const {
@@ -325,121 +382,120 @@ bool TileScheduler::has_a_unit_of_a_job_behind(JobId job) const {
   });
 }
 
-std::optional<Piece> TileScheduler::give(Taker taker, WorkRank bound) {
+std::optional<Piece> TileScheduler::give(WorkerNumber taker, WorkRank bound) {
   std::optional<Choice> choice = choose(taker, bound);
   if (!choice) return std::nullopt;
   if (choice->preference == Preference::kNewUnit) {
-    const NextUnit next = next_units_.extract(unit_to_open(taker.number, choice->rank)).value();
-    choice->unit = open(next, taker.number);
+    choice->unit = open(bound.job, tile_to_open(taker, choice->rank), taker);
     // A tile that has lost a state is traced again, and may reach a unit that is still committing.
-    const Slot& first = units_.at(choice->unit).slots.front();
-    if (first.times_given > 0 || first.is_done) return give(taker, bound);
+    if (!units_.at(choice->unit).slots.begin()->is_free()) return give(taker, bound);
   }
-  return hand_out(choice->unit, choice->slot, taker.number);
+  Unit& unit = units_.at(choice->unit);
+  const uint64_t paths_in_a_row =
+      uint64_t{unit.sums->rect().width()} * (unit.end - choice->unit.samples);
+  const uint64_t rows = std::bit_floor(paths_in_a_piece(bound.job) / paths_in_a_row);
+  Slot* slot =
+      unit.slots.cut(choice->top, static_cast<uint32_t>(clamp<uint64_t>(rows, 1, unit.most_rows)));
+  return hand_out(choice->unit, *slot, taker);
 }
 
 // The tile's units are opened up to the piece's. Those before it are nobody's own, so they are the
 // last to be chosen, and their former tracers have time to claim them.
 std::optional<Piece> TileScheduler::give_claimed(WorkerNumber thief, const Piece& piece) {
   const TileStateName from{piece.job, piece.tile, piece.first_sample};
+  const auto patch = patches_.find(piece.job);
+  if (patch == patches_.end() || !patch->second.next.has_tile(piece.tile)) return std::nullopt;
   while (!units_.contains(from) && has_room_for(piece.job)) {
-    const auto next = std::ranges::find_if(next_units_, [&](const NextUnit& unit) {
-      return unit.rank.job == piece.job && unit.tile == piece.tile;
-    });
-    if (next == next_units_.end() || next->first > piece.first_sample) break;
-    const NextUnit unit = next_units_.extract(next).value();
-    open(unit, unit.first == piece.first_sample ? thief : kNoWorker);
+    const NextUnits::Next next = patch->second.next.of(piece.tile);
+    if (next.pass == kNoPass || next.first > piece.first_sample) break;
+    open(piece.job, piece.tile, next.first == piece.first_sample ? thief : kNoWorker);
   }
-  if (!wants(piece)) return std::nullopt;
-  const uint32_t index = piece.top / units_.at(from).rows_in_a_piece;
-  if (units_.at(from).slots[index].times_given > 0) return std::nullopt;
-  return hand_out(from, index, thief);
+  const auto unit = units_.find(from);
+  if (unit == units_.end()) return std::nullopt;
+  Slot* slot = unit->second.slots.cut(piece.top, clamp(piece.rows, 1U, unit->second.most_rows));
+  if (slot == nullptr || !slot->is_free()) return std::nullopt;
+  return hand_out(from, *slot, thief);
 }
 
-Piece TileScheduler::hand_out(const TileStateName& from, uint32_t index, WorkerNumber taker) {
-  Unit& unit = units_.at(from);
-  Slot& slot = unit.slots[index];
+Piece TileScheduler::hand_out(const TileStateName& from, Slot& slot, WorkerNumber taker) {
+  const Unit& unit = units_.at(from);
   const WorkerNumber self = context_.cluster.number;
   FERRY_ASSERT(!slot.is_done && !unit.committing && (taker != self || !slot.is_here));
+  const uint64_t paths =
+      uint64_t{slot.rows} * unit.sums->rect().width() * (unit.end - from.samples);
+  JobCounters& counters = stats_.counters(job_number(from.job));
+  if (!slot.is_free()) counters.speculated_paths += paths;
   if (taker == self) {
     slot.is_here = true;
   } else {
     slot.thief = taker;
+    slot.seen_at = context_.runtime.now();
+    counters.stolen_paths += paths;
   }
-  slot.given_at = context_.runtime.now();
-  const uint32_t top = index * unit.rows_in_a_piece;
-  const uint32_t rows = unit.rows_of(index);
-  const uint64_t paths = uint64_t{rows} * unit.sums->rect().width() * (unit.end - from.samples);
-  JobCounters& counters = stats_.counters(job_number(from.job));
-  if (taker != self) counters.stolen_paths += paths;
-  if (slot.times_given++ > 0) counters.speculated_paths += paths;
-  return Piece{from.job, from.tile, from.samples, top, rows, unit.age, self};
+  slot.is_cut = true;
+  return Piece{from.job, from.tile, from.samples, slot.top, slot.rows, unit.age, self};
 }
 
 // As in a work-stealing deque, the home takes tiles from the front and thieves take them from the
-// back. Each thief keeps to the tiles that it has begun.
-std::set<TileScheduler::NextUnit>::const_iterator TileScheduler::unit_to_open(WorkerNumber taker,
-                                                                              WorkRank rank) const {
-  const auto front = next_units_.lower_bound({rank});
-  if (taker == context_.cluster.number) return front;
-  const auto back = std::prev(next_units_.lower_bound({{rank.job, rank.pass + 1}}));
+// back. Each thief keeps to the tiles that it has begun. Under new lights the back is left for
+// those who claim it.
+uint32_t TileScheduler::tile_to_open(WorkerNumber taker, WorkRank rank) const {
+  const std::set<NextUnits::Next>& all = patches_.at(rank.job).next.in_order();
+  const auto front = all.lower_bound({rank.pass});
+  if (taker == context_.cluster.number || patches_.at(rank.job).is_claimed) return front->tile;
+  const auto back = std::prev(all.lower_bound({rank.pass + 1}));
   for (auto next = back; next != front; --next) {
     const auto before = units_.lower_bound({rank.job, next->tile});
     if (before == units_.end() || before->first.job != rank.job ||
         before->first.tile != next->tile || before->second.opened_by == taker) {
-      return next;
+      return next->tile;
     }
   }
-  return back;
+  return back->tile;
 }
 
-TileStateName TileScheduler::open(const NextUnit& next, WorkerNumber taker) {
-  const JobId job = next.rank.job;
+TileStateName TileScheduler::open(JobId job, uint32_t tile, WorkerNumber taker) {
   const Frame& frame = *loader_.ready_by_id(job)->frame;
   const Shot& shot = frame.shot;
+  NextUnits& patch = patches_.at(job).next;
+  const NextUnits::Next next = patch.of(tile);
   const uint32_t end = unit_end(next.first, shot.samples);
-  if (end < shot.samples)
-    next_units_.insert({{job, pass_of(end, shot.samples)}, next.position, next.tile, end});
+  patch.set_first(tile, end);
 
   // A small worker cuts smaller pieces, so that a piece's rays fit in its memory. Its sums must fit
   // in that of any home, and of each tracer that its rays come to.
   const PixelRect rect = film_tiles(shot.window()).rect(next.tile);
-  const uint64_t paths =
-      min(kPathsInAPiece, context_.budget.rays / kTypicalRayBytes / kRaysInAPath);
+  const uint64_t paths = context_.budget.rays / kTypicalRayBytes / kRaysInAPath;
   const uint64_t pixels =
       min<uint64_t>(paths / (end - next.first),
                     MemoryBudget::kMostPieceBytes / sizeof(Sum) / frame.film.channel_count());
   const auto rows = static_cast<uint32_t>(clamp<uint64_t>(pixels / rect.width(), 1, rect.height()));
-  const size_t tiles = max<size_t>(keeper_.own_tiles(job).size(), next.position + 1);
+  const size_t tiles = max<size_t>(patch.tiles(), next.position + 1);
   const TileStateName from{job, next.tile, next.first};
   units_.try_emplace(
-      from, Unit{.rank = next.rank,
+      from, Unit{.rank = {job, next.pass},
                  .bytes = frame.film.pixel_bytes() * kTileSide * kTileSide,
-                 .age = static_cast<uint16_t>(size_t{next.rank.pass} * kAgesInAPass +
+                 .age = static_cast<uint16_t>(size_t{next.pass} * kAgesInAPass +
                                               size_t{next.position} * kAgesInAPass / tiles),
                  .end = end,
-                 .rows_in_a_piece = rows,
+                 .most_rows = rows,
                  .opened_by = taker,
                  .sums = std::make_shared<TileSums>(rect, frame.film),
-                 .slots = std::vector<Slot>(divide_up(rect.height(), rows))});
+                 .slots = Slots(rect.height())});
   return from;
 }
 
-// A piece that another keeper or an earlier session cut is accepted if it has the same rows.
 bool TileScheduler::wants(const Piece& piece) const {
   const auto found = units_.find({piece.job, piece.tile, piece.first_sample});
   if (found == units_.end()) return false;
-  const Unit& unit = found->second;
-  const uint32_t height = unit.sums->rect().height();
-  return piece.top < height && piece.top % unit.rows_in_a_piece == 0 &&
-         piece.rows == min(unit.rows_in_a_piece, height - piece.top) &&
-         !unit.slots[piece.top / unit.rows_in_a_piece].is_done;
+  const Slot* slot = found->second.slots.find(piece.top, piece.rows);
+  return slot != nullptr && !slot->is_done;
 }
 
 void TileScheduler::add(const Piece& piece, const TileSums& sums) {
   if (!wants(piece)) return count_as_discarded(piece);
   Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
-  unit.slots[piece.top / unit.rows_in_a_piece].is_done = true;
+  unit.slots.find(piece.top, piece.rows)->is_done = true;
   unit.sums->add(sums);
   commit_traced();
 }
@@ -448,19 +504,10 @@ void TileScheduler::receive(const pb::TracedPiece& traced) {
   const Piece piece = Piece::from(traced.piece(), context_.cluster.number);
   const LoadedJob* job = loader_.ready_by_id(piece.job);
   if (job == nullptr || !wants(piece)) return count_as_discarded(piece);
-  const Unit& unit = units_.at({piece.job, piece.tile, piece.first_sample});
   TileSums sums(piece.rect(job->frame->shot), job->frame->film);
   ByteReader reader(bytes_of(traced.sums()));
   add_tile(reader, sums);
   if (!reader.empty()) throw BadInput("a piece's sums have the wrong size");
-
-  const Slot& slot = unit.slots[piece.top / unit.rows_in_a_piece];
-  if (slot.times_given > 0) {
-    // The average rises faster than it falls, since speculation that begins too soon is wasted.
-    const Duration out = context_.runtime.now() - slot.given_at;
-    stolen_time_ = std::clamp(stolen_time_ + (out - stolen_time_) / (out > stolen_time_ ? 2 : 4),
-                              kLeastStolenTime, kMostStolenTime);
-  }
   add(piece, sums);
 }
 

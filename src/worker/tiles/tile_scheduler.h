@@ -6,15 +6,19 @@
 #include "worker/status/job_stats.h"
 #include "worker/status/thread_meter.h"
 #include "worker/tiles/film_keeper.h"
+#include "worker/tiles/next_units.h"
 #include "worker/tiles/piece.h"
+#include "worker/tiles/piece_size.h"
+#include "worker/tiles/slots.h"
 
 namespace ferry {
 
 // Schedules the work of the tiles that this worker is first keeper of. It cuts each unit into
 // pieces, gives them to this worker's home or to thieves, and commits the unit once all are back.
 //
-// Only the first result for a piece is added to its unit. So a stolen piece that is overdue can
-// simply be given out again. This speculative execution covers both a slow thief and a lost piece.
+// A piece is cut when it is given out, to about the same time whatever its paths cost. Only the
+// first result for a piece is added to its unit, so it can simply be given out again. That is done
+// if its thief is down, is relieved, or says when asked that it does not have the piece.
 //
 // When a job stops, as at the end of its scene's turn, its units are put on a small shelf, and go
 // on from there if it starts again. Each piece is then kept briefly for its former home, which may
@@ -54,77 +58,62 @@ class TileScheduler {
   // Adds the result of a stolen piece. Throws BadInput.
   void receive(const pb::TracedPiece& traced);
 
-  // How long this worker's own pieces have lately taken. A piece is overdue only well after that,
-  // because when rays wait for a congested or dead worker, every piece is slow.
-  Duration own_piece_time() const { return own_piece_time_; }
-  void note_oldest_own_piece(Duration age) {
-    own_piece_time_ = std::max(age, own_piece_time_ * 3 / 4);
-  }
+  // Learns what the job's paths cost here from a turn, in which so many of them were started.
+  void note_turn(JobId job, size_t started, uint64_t casts, Duration time);
 
  private:
-  // A tile's next unit, of which no piece has been given out yet.
-  struct NextUnit {
-    WorkRank rank;
-    uint32_t position = 0;  // The tile's place among this keeper's tiles.
-    uint32_t tile = 0;
-    uint32_t first = 0;
-
-    friend auto operator<=>(const NextUnit&, const NextUnit&) = default;
-  };
-  struct Slot {
-    bool is_done = false;
-    bool is_here = false;
-    WorkerNumber thief = kNoWorker;  // The last worker that stole the piece.
-    uint32_t times_given = 0;
-    Instant given_at;
-    WorkerNumber former = kNoWorker;  // Who was tracing it when the job stopped.
+  // The tiles of one job that this worker is first keeper of.
+  struct Patch {
+    uint64_t listing = 0;  // As the keeper numbers its lists.
+    NextUnits next;
+    std::set<uint32_t> yielding;
+    PieceSize piece_size;
+    bool is_claimed = false;  // Some thief has had pieces of it in an earlier frame.
   };
   struct Unit {
     WorkRank rank;
     uint64_t bytes = 0;
     uint16_t age = 0;
-    uint32_t end = 0;  // One past its last sample.
-    uint32_t rows_in_a_piece = 0;
+    uint32_t end = 0;        // One past its last sample.
+    uint32_t most_rows = 0;  // Of a piece.
     WorkerNumber opened_by = kNoWorker;
     std::shared_ptr<TileSums> sums;
-    std::vector<Slot> slots;
+    Slots slots;
     bool committing = false;
     bool is_hurried = false;  // As in TilePlan.
     Instant reserved_until;   // Until then, a piece goes only to its former home.
-
-    uint32_t rows_of(uint32_t slot) const {
-      return min(rows_in_a_piece, sums->rect().height() - slot * rows_in_a_piece);
-    }
   };
   // The order of choice within a pass. A taker prefers tiles that nobody else is tracing.
   enum class Preference { kItsOwnUnit, kNewUnit, kAnothersUnit, kSpeculation };
-  struct Taker {
-    WorkerNumber number = kNoWorker;
-    Duration piece_time{};
-  };
   struct Choice {
     WorkRank rank;
     Preference preference = Preference::kSpeculation;
     TileStateName unit;
-    uint32_t slot = 0;
+    uint32_t top = 0;  // Of its slot.
   };
 
-  Taker own_home() const { return {context_.cluster.number, own_piece_time_}; }
   void shelve_units_of_stopped_jobs();
   void plan_units(const LoadedJob& job);
+  void plan_tile(const LoadedJob& job, uint32_t tile);
+  // The unit that the job would open next, or null.
+  const NextUnits::Next* next_unit(JobId job) const;
   // Chooses a piece of `bound.job` from a pass before `bound.pass`.
-  std::optional<Choice> choose(Taker taker, WorkRank bound) const;
+  std::optional<Choice> choose(WorkerNumber taker, WorkRank bound) const;
   bool is_reserved(const Unit& unit, const Slot& slot, WorkerNumber taker) const;
-  bool is_overdue(const Unit& unit, const Slot& slot, Taker taker) const;
+  bool may_be_raced(const Unit& unit, const Slot& slot, WorkerNumber taker) const;
+  void check_on(WorkerNumber thief);
+  void free_the_unlisted(WorkerNumber thief, Instant asked_at, const pb::Response& listing);
+  uint64_t paths_in_a_piece(JobId job) const;
   bool has_room_for(JobId job) const;
   bool must_leave_room_for_the_first(JobId job) const;
   // `job` must have no open unit of its own.
   bool has_a_unit_of_a_job_behind(JobId job) const;
-  std::optional<Piece> give(Taker taker, WorkRank bound);
+  std::optional<Piece> give(WorkerNumber taker, WorkRank bound);
+  pb::Response serve_claims(const pb::Steal& request);
   std::optional<Piece> give_claimed(WorkerNumber thief, const Piece& piece);
-  Piece hand_out(const TileStateName& from, uint32_t index, WorkerNumber taker);
-  std::set<NextUnit>::const_iterator unit_to_open(WorkerNumber taker, WorkRank rank) const;
-  TileStateName open(const NextUnit& next, WorkerNumber taker);
+  Piece hand_out(const TileStateName& from, Slot& slot, WorkerNumber taker);
+  uint32_t tile_to_open(WorkerNumber taker, WorkRank rank) const;
+  TileStateName open(JobId job, uint32_t tile, WorkerNumber taker);
   // Counts the finished pieces of a unit that will not be committed.
   void count_as_discarded(const TileStateName& from, const Unit& unit);
   void count_as_discarded(const Piece& piece);
@@ -134,12 +123,10 @@ class TileScheduler {
   const JobLoader& loader_;
   FilmKeeper& keeper_;
   std::function<void()> wake_;
-  std::set<NextUnit> next_units_;        // One for each unfinished tile.
+  std::map<JobId, Patch> patches_;       // Of the jobs that are ready.
   std::map<TileStateName, Unit> units_;  // Keyed by the state to which each unit is added.
   std::deque<std::pair<TileStateName, Unit>> shelf_;  // The oldest first.
-  Instant last_review_;
-  Duration own_piece_time_{};
-  Duration stolen_time_;  // How long stolen pieces have lately been out.
+  std::set<WorkerNumber> being_checked_;
 };
 
 }  // namespace ferry

@@ -13,7 +13,7 @@ constexpr size_t kFormerPiecesPerThread = 4096;
 constexpr Duration kAnswerPatience = 100ms;
 // A victim that refused is asked again after kLongestRest, or as soon as this worker reaches a
 // later pass. A worker that has run out of the job's work backs off exponentially from
-// kShortestRest.
+// kShortestRest, unless the victim has run out too.
 constexpr Duration kShortestRest = 25ms;
 constexpr Duration kLongestRest = 800ms;
 
@@ -21,6 +21,8 @@ constexpr Duration kLongestRest = 800ms;
 // that is new to the thief must be further behind, since its tiles need other replicas.
 constexpr float kBehindIfFamiliar = 1.03F;
 constexpr float kBehindIfNew = 1.3F;
+// Nor has the thief the kept hits of a piece that it did not trace under the last lights.
+constexpr float kBehindIfRelit = 1.15F;
 
 }  // namespace
 
@@ -58,7 +60,6 @@ void WorkStealer::look_for_work(std::span<const WorkRank> wishes, uint64_t windo
     const auto paths = static_cast<uint32_t>(
         min(divide_up<uint64_t>(window, loader_.ready_by_id(job)->frame->credit.from_camera()),
             kPathsPerThread * context_.options.threads));
-    if (claim(job, own_pass, paths)) return;
     if (const std::optional<WorkerNumber> worker = choose_victim(job, own_pass))
       return ask({job, *worker}, own_pass, paths);
   }
@@ -74,31 +75,31 @@ void WorkStealer::note_pass(JobId job, uint32_t own_pass) {
   view.samples = max(view.samples, begun);
 }
 
-// Returns false if the job has no claims left in this worker's pass.
-bool WorkStealer::claim(JobId job, uint32_t own_pass, uint32_t paths) {
-  const Shot& shot = loader_.ready_by_id(job)->frame->shot;
-  std::deque<Piece>& claims = past_of(job).claims;
-  // A keeper that has left a request unanswered for so long is not worth waiting for.
-  while (!claims.empty() &&
-         (!is_wanted(claims.front()) || being_asked_.contains({job, claims.front().keeper})))
-    claims.pop_front();
-  if (claims.empty() || pass_of(claims.front().first_sample, shot.samples) > own_pass) return false;
-  const WorkerNumber keeper = claims.front().keeper;
-  pb::Steal steal;
-  for (; !claims.empty() && claims.front().keeper == keeper && steal.paths() < paths;
+// Moves the next claims on that keeper into the request, unless they are of a later pass.
+void WorkStealer::add_claims(const Victim& victim, pb::Steal& steal) {
+  const Shot& shot = loader_.ready_by_id(victim.first)->frame->shot;
+  std::deque<Piece>& claims = past_of(victim.first).claims[victim.second];
+  for (uint32_t paths = 0;
+       !claims.empty() && paths < steal.paths() &&
+       pass_of(claims.front().first_sample, shot.samples) <= steal.before_pass();
        claims.pop_front()) {
     claims.front().write(*steal.add_claims());
-    steal.set_paths(steal.paths() + claims.front().paths(shot));
+    paths += claims.front().paths(shot);
   }
-  send({job, keeper}, steal);
-  return true;
 }
 
 // Returns the first victim that may be asked now. A worker with no work of its own asks so often
 // that it might never reach the end of its list, so it prefers the victims that have refused least.
 std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_pass) {
-  std::vector<WorkerNumber> workers = familiar_.of(past_of(job).view);
+  std::vector<WorkerNumber> workers;
+  const uint32_t samples = loader_.ready_by_id(job)->frame->shot.samples;
+  for (const auto& [keeper, claims] : past_of(job).claims) {
+    if (!claims.empty() && pass_of(claims.front().first_sample, samples) <= own_pass)
+      workers.push_back(keeper);
+  }
+  std::ranges::copy(familiar_.of(past_of(job).view), std::back_inserter(workers));
   workers.insert(workers.end(), suggested_[job].begin(), suggested_[job].end());
+  if (own_pass == kNoPass) add_neighbours_on_the_grid(workers);
   std::optional<WorkerNumber> best;
   uint32_t fewest_refusals = 0;
   for (const WorkerNumber worker : workers) {
@@ -119,31 +120,45 @@ std::optional<WorkerNumber> WorkStealer::choose_victim(JobId job, uint32_t own_p
   return best;
 }
 
-void WorkStealer::ask(const Victim& victim, uint32_t own_pass, uint32_t paths) {
-  const Past& past = past_of(victim.first);
-  pb::Steal steal;
-  steal.set_before_pass(own_pass);
-  const bool is_familiar = familiar_.contains(past.view, victim.second);
-  steal.set_share_left(scheduler_.share_left(victim.first) *
-                       (is_familiar ? kBehindIfFamiliar : kBehindIfNew));
-  if (past.begun_samples < past.known_samples) steal.set_share_left(1);
-  steal.set_piece_milliseconds(static_cast<uint32_t>(scheduler_.own_piece_time() / 1ms));
-  steal.set_paths(paths);
-  if (Refusal& refusal = refusals_[victim]; refusal.own_pass < own_pass || refusal.times == 0)
-    refusal = {own_pass};
-  send(victim, steal);
+// The leader's suggestions come late, and are few. These workers have links to this one already,
+// and their patches are all over the image. No two thieves list them in the same order.
+void WorkStealer::add_neighbours_on_the_grid(std::vector<WorkerNumber>& workers) const {
+  const ClusterView& cluster = context_.cluster;
+  const uint32_t columns = context_.options.grid_columns;
+  const uint32_t rows = cluster.live_workers.rbegin()->first / columns + 1;
+  const uint32_t row = cluster.number / columns;
+  const uint32_t column = cluster.number % columns;
+  for (uint32_t step = 1; step < max(rows, columns); ++step) {
+    if (step < rows)
+      workers.push_back(static_cast<WorkerNumber>((row + step) % rows * columns + column));
+    if (step < columns)
+      workers.push_back(static_cast<WorkerNumber>(row * columns + (column + step) % columns));
+  }
 }
 
-void WorkStealer::send(const Victim& victim, const pb::Steal& steal) {
+void WorkStealer::ask(const Victim& victim, uint32_t own_pass, uint32_t paths) {
+  const Past& past = past_of(victim.first);
   pb::Request request;
-  *request.mutable_steal() = steal;
-  request.mutable_steal()->set_job(victim.first);
-  request.mutable_steal()->set_thief(context_.cluster.number);
+  pb::Steal& steal = *request.mutable_steal();
+  steal.set_job(victim.first);
+  steal.set_thief(context_.cluster.number);
+  steal.set_before_pass(own_pass);
+  steal.set_threads(context_.options.threads);
+  steal.set_paths(paths);
+  add_claims(victim, steal);
+  float behind = past.begun_samples < past.known_samples ? kBehindIfRelit : kBehindIfFamiliar;
+  if (steal.claims().empty() && !familiar_.contains(past.view, victim.second))
+    behind = kBehindIfNew;
+  steal.set_share_left(scheduler_.share_left(victim.first) * behind);
+  if (Refusal& refusal = refusals_[victim]; refusal.own_pass < own_pass || refusal.times == 0)
+    refusal = {own_pass};
   being_asked_.insert(victim);
   asked_at_ = context_.runtime.now();
-  context_.endpoint.call(
-      *context_.cluster.address_of(victim.second), std::move(request), kSlowCallTimeout,
-      [this, victim, steal](const pb::Response& response) { hear(victim, steal, response); });
+  const auto on_reply = [this, victim, steal](const pb::Response& response) {
+    hear(victim, steal, response);
+  };
+  context_.endpoint.call(*context_.cluster.address_of(victim.second), std::move(request),
+                         kSlowCallTimeout, on_reply);
 }
 
 void WorkStealer::hear(const Victim& victim, const pb::Steal& steal, const pb::Response& response) {
@@ -158,14 +173,19 @@ void WorkStealer::hear(const Victim& victim, const pb::Steal& steal, const pb::R
       if (piece.first_sample >= past_of(job->id).known_samples) former_.add(job->view, piece);
     }
   }
-  if (!steal.claims().empty()) return wake_();
-  if (response.pieces().empty()) {
+  if (response.tiles_left() > 0) {
+    for (int i = steal.claims_size(); i-- > 0;)
+      past_of(job->id).claims[victim.second].push_front(
+          Piece::from(steal.claims(i), victim.second));
+  }
+  const bool were_taken = !steal.claims().empty() && response.tiles_left() == 0;
+  if (response.pieces().empty() && !were_taken) {
     Refusal& refusal = refusals_[victim];
     const Duration doubled = kShortestRest * (1 << min(refusal.times++, 8U));
+    const bool may_soon_give = refusal.own_pass == kNoPass && !response.has_nothing_to_give();
     refusal.ask_again_at =
-        context_.runtime.now() +
-        (refusal.own_pass == kNoPass ? std::min(doubled, kLongestRest) : kLongestRest);
-  } else {
+        context_.runtime.now() + (may_soon_give ? std::min(doubled, kLongestRest) : kLongestRest);
+  } else if (!response.pieces().empty()) {
     refusals_.erase(victim);
     familiar_.note(past_of(victim.first).view, victim.second);
   }
@@ -183,9 +203,12 @@ WorkStealer::Past& WorkStealer::past_of(JobId job) {
   past.known_samples = former.samples;
   for (Piece piece : former.pieces) {
     piece.job = job;
-    if (piece.is_part_of(loaded.frame->shot)) past.claims.push_back(piece);
+    if (piece.is_part_of(loaded.frame->shot)) past.claims[piece.keeper].push_back(piece);
   }
-  std::ranges::stable_sort(past.claims, {}, &Piece::first_sample);
+  const auto pass = [&](const Piece& piece) {
+    return pass_of(piece.first_sample, loaded.frame->shot.samples);
+  };
+  for (auto& [keeper, claims] : past.claims) std::ranges::stable_sort(claims, {}, pass);
   return past;
 }
 

@@ -12,11 +12,11 @@ namespace ferry {
 // Steals pieces for this worker's home from keepers that are further behind. So the whole farm
 // finishes each pass together, whatever the tiles cost and however fast the machines are. It first
 // asks earlier victims in the same view, because it already has the replicas and texture pages that
-// their tiles need. Then it asks the victims that the leader suggests.
+// their tiles need. Then it asks the victims that the leader suggests, and once it has no work of
+// its own, its neighbours on the relay grid.
 //
-// Under new lights a piece is cheapest where it was last traced. So in each pass the thief first
-// claims the very pieces that it had, and takes others only from keepers that are a whole pass
-// behind.
+// Under new lights a piece is cheapest where it was last traced. So a thief first asks the keepers
+// whose pieces it had, and claims those very pieces. It must be further ahead to get any others.
 class WorkStealer {
  public:
   // `wake` is called when a piece has come, or it is time to ask again.
@@ -32,6 +32,7 @@ class WorkStealer {
   // waited here would seem lost to their keepers, and be traced twice.
   void look_for_work(std::span<const WorkRank> wishes, uint64_t window);
   std::optional<Piece> take();
+  const std::deque<Piece>& in_hand() const { return in_hand_; }
   // Whether the piece's keeper could still use its result.
   bool is_wanted(const Piece& piece) const;
   void give_back(const Piece& piece, const TileSums& sums);
@@ -46,17 +47,17 @@ class WorkStealer {
 
   // What earlier frames have left for a job.
   struct Past {
-    std::string view;            // As FamiliarVictims names it.
-    std::deque<Piece> claims;    // Those that are still to be made, in order.
-    uint32_t known_samples = 0;  // How far they got here,
-    uint32_t begun_samples = 0;  // and how far the job has.
+    std::string view;                                  // As FamiliarVictims names it.
+    std::map<WorkerNumber, std::deque<Piece>> claims;  // Those still to be made, by keeper.
+    uint32_t known_samples = 0;                        // How far they got here,
+    uint32_t begun_samples = 0;                        // and how far the job has.
   };
 
   void note_pass(JobId job, uint32_t own_pass);
-  bool claim(JobId job, uint32_t own_pass, uint32_t paths);
+  void add_claims(const Victim& victim, pb::Steal& steal);
   std::optional<WorkerNumber> choose_victim(JobId job, uint32_t own_pass);
+  void add_neighbours_on_the_grid(std::vector<WorkerNumber>& workers) const;
   void ask(const Victim& victim, uint32_t own_pass, uint32_t paths);
-  void send(const Victim& victim, const pb::Steal& steal);
   void hear(const Victim& victim, const pb::Steal& steal, const pb::Response& response);
   Past& past_of(JobId job);
 

@@ -238,13 +238,16 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
   meter_.begin_turn(context_.runtime.now());
   const bool is_urgent = home_.is_urgent(job_number(job.id));
   if (is_urgent) ++urgent_turns_;
+  const auto turn = std::make_shared<const std::vector<Bundle>>(std::move(bundles));
+  turns_.push_back(turn);
   context_.runtime.offload(
       Runtime::Pool::kCompute,
-      [tracer, parked, routes, bundles = std::move(bundles)] {
-        return tracer->trace(bundles, *routes, parked ? &parked->texels : nullptr);
+      [tracer, parked, routes, turn] {
+        return tracer->trace(*turn, *routes, parked ? &parked->texels : nullptr);
       },
-      [this, job, routes, tracer, taken, guest_share, is_urgent,
+      [this, job, routes, tracer, turn, taken, started, guest_share, is_urgent,
        is_first_pass](Result<TraceOutput> result) {
+        std::erase(turns_, turn);
         if (is_urgent) --urgent_turns_;
         FERRY_ASSERT(result.value.has_value());
         meter_.end_turn(context_.runtime.now(), taken, result.value->rays);
@@ -252,6 +255,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
         const Duration time = busy - std::exchange(busy_noted_, busy);
         last_job_ = job_number(job.id);
         turn_size_.note(taken, result.value->rays, time);
+        home_.note_turn(job.id, started, result.value->rays, time);
         if (Replicator* replicator = replicators_.find(job.scene->index->id().hex())) {
           replicator->note({job, loader_.is_first_of_its_scene(job), *routes, result.value->visits,
                             result.value->retries, time, guest_share, is_first_pass});
@@ -295,6 +299,19 @@ void RayPlane::finish_turn(const LoadedJob& job, const Routes& routes, TraceOutp
     }
   });
   pages_.park(std::move(output.parked));
+}
+
+// A worker that has not loaded a job may never, so it does not answer for that job's rays.
+void RayPlane::for_each_held(const RollCallAnswers::Visit& visit) const {
+  const auto visit_if_ready = [&](const Ticket& ticket) {
+    if (loader_.ready(ticket.job) != nullptr) visit(ticket);
+  };
+  inbox_.for_each_ticket(visit_if_ready);
+  pages_.for_each_ticket(visit_if_ready);
+  for (const auto& turn : turns_) {
+    for (const Bundle& bundle : *turn)
+      bundle.for_each_share([&](const Ticket& ticket, ByteView) { visit(ticket); });
+  }
 }
 
 // Drops the rays of jobs that this worker will not trace. Rays can arrive before their job's plan,

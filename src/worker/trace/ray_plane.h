@@ -24,6 +24,9 @@ class RayPlane {
            BatchRouter& router, RayInbox& inbox, Home& home, Replicators& replicators);
 
   void receive(const Run& run);
+  void serve(const pb::RollCall& call, Endpoint::Respond respond) {
+    roll_calls_.serve(call, std::move(respond));
+  }
   // Stops the turns of jobs that have ended, frees what it holds for them, and looks for work.
   void review();
   // Looks for work soon. Call it when there may be something new to trace.
@@ -61,6 +64,7 @@ class RayPlane {
              const std::shared_ptr<PageFetcher::Ready>& parked);
   void finish_turn(const LoadedJob& job, const Routes& routes, TraceOutput output, Duration length);
   void drop_strays();
+  void for_each_held(const RollCallAnswers::Visit& visit) const;
 
   const WorkerContext& context_;
   JobStats& stats_;
@@ -75,6 +79,8 @@ class RayPlane {
   ThreadMeter meter_;
   CongestionControl congestion_;
   TurnSize turn_size_{context_.budget.tracers / context_.options.threads};
+  std::vector<std::shared_ptr<const std::vector<Bundle>>> turns_;  // Those that are under way.
+  RollCallAnswers roll_calls_{context_.runtime, std::bind_front(&RayPlane::for_each_held, this)};
   std::optional<uint32_t> last_job_;  // Whose turn ended last.
   Duration busy_noted_{};
   uint32_t urgent_turns_ = 0;  // How many of the turns under way are of urgent jobs.

@@ -18,6 +18,11 @@ class HomeTest : public ::testing::Test {
     PathRange range;
   };
 
+  HomeTest() {
+    worker_.context.cluster.set_live_workers(
+        {{0, {WorkerParts::address_of(0)}}, {kPeer, {WorkerParts::address_of(kPeer)}}});
+  }
+
   // Has the home start all the paths that it will, and takes them as a compute thread would.
   static std::vector<Started> start_paths(WorkerParts& worker) {
     worker.home.feed(1 << 30, kLineup);
@@ -59,15 +64,18 @@ class HomeTest : public ::testing::Test {
     return started.back();
   }
 
+  // The time includes that of a roll call, if the peer answers at once.
   void wait(Duration duration) {
-    world_.run_for(duration);
+    world_.run_for(duration - 20ms);
     worker_.home.check_deadlines();
+    world_.run_for(20ms);
   }
 
-  // A loss is reported and a worker dies in every second, and all rays take `delay` to come home.
+  // A loss is reported and a worker dies in every second, and all rays and calls take `delay`.
   // Returns how many times the piece's last paths were started, or zero if it never ended.
   int trace_on_an_overloaded_farm(uint32_t tile, int delay) {
     worker_.trace(row_of_tiles(8, 1), {tile});
+    peer_.time_for_roll_calls = 1s * delay;
     std::map<int, std::vector<Started>> due;
     int starts = 0;
     for (int second = 0; second < 100 * delay; ++second) {
@@ -93,8 +101,11 @@ class HomeTest : public ::testing::Test {
     return paths > 0 && count_paths(start_paths(worker_)) == paths;
   }
 
+  static constexpr WorkerNumber kPeer = 3;
+
   World world_;
   WorkerParts worker_{world_, 0};
+  WorkerParts peer_{world_, kPeer};
   const JobCounters& counters_ = worker_.stats.counters(WorkerParts::kJobNumber);
 };
 
@@ -253,14 +264,35 @@ TEST_F(HomeTest, TracesOnlyTheMissingPixelsWhenAStoppedJobGoesOn) {
   EXPECT_EQ(worker_.keeper.progress(kJob, 0), 1);
 }
 
-TEST_F(HomeTest, RemembersForAWhileHowLongItsLastPieceTook) {
-  const Started last = leave_one_bundle_out();
-  wait(10s);
-  send_credit_home(worker_, {&last, 1});
-  for (int check = 0; check < 20; ++check) wait(250ms);
-  EXPECT_GT(worker_.scheduler.own_piece_time(), 4s);
-  for (int check = 0; check < 30; ++check) wait(250ms);
-  EXPECT_LT(worker_.scheduler.own_piece_time(), 100ms);
+TEST_F(HomeTest, WaitsForRaysThatAPeerStillHasAndSoonNoticesTheirLoss) {
+  const Started out = leave_one_bundle_out();
+  peer_.held_attempts = {out.ticket.attempt};
+  worker_.home.receive({.kind = RunKind::kSomethingLost});
+  for (int second = 0; second < 600; ++second) wait(1s);
+  EXPECT_EQ(counters_.retried_paths, 0);
+  peer_.held_attempts.clear();
+  wait(1s);
+  EXPECT_EQ(counters_.retried_paths, out.range.paths);
+}
+
+TEST_F(HomeTest, RetriesNothingUntilAFrozenPeerIsTakenOut) {
+  const Started out = leave_one_bundle_out();
+  peer_.process.pause();
+  worker_.home.receive({.kind = RunKind::kSomethingLost});
+  for (int second = 0; second < 20; ++second) wait(1s);
+  EXPECT_EQ(counters_.retried_paths, 0);
+  worker_.context.cluster.live_workers.erase(kPeer);
+  worker_.endpoint.hang_up(WorkerParts::address_of(kPeer));
+  world_.run_for(1ms);
+  EXPECT_EQ(counters_.retried_paths, out.range.paths);
+}
+
+TEST_F(HomeTest, DoesNotWaitForTheRaysThatARelievedPeerHas) {
+  const Started out = leave_one_bundle_out();
+  peer_.held_attempts = {out.ticket.attempt};
+  worker_.context.cluster.live_workers[kPeer].is_relieved = true;
+  wait(15s);
+  EXPECT_EQ(counters_.retried_paths, out.range.paths);
 }
 
 TEST_F(HomeTest, WaitsInTheEndForRaysThatTakeAnHour) {
@@ -278,8 +310,8 @@ TEST_F(HomeTest, WaitsInTheEndForRaysThatTakeAnHour) {
   EXPECT_EQ(worker_.keeper.progress(kJob, 0), 1);
 }
 
-TEST_F(HomeTest, LearnsToWaitForLateRaysThoughLossesAreReportedAllTheTime) {
-  EXPECT_GT(trace_on_an_overloaded_farm(0, 40), 0);
+TEST_F(HomeTest, WaitsForLateRaysThoughLossesAreReportedAllTheTime) {
+  EXPECT_EQ(trace_on_an_overloaded_farm(0, 40), 1);
   EXPECT_EQ(trace_on_an_overloaded_farm(1, 40), 1);
 }
 
@@ -289,6 +321,8 @@ TEST_F(HomeTest, RetriesPromptlyAgainOnceTheFarmHasRecovered) {
     wait(5min);
     ASSERT_GT(trace_on_an_overloaded_farm(tile, 1), 0);
   }
+  wait(2s);
+  peer_.time_for_roll_calls = {};
   EXPECT_TRUE(retries_promptly(7));
 }
 

@@ -145,12 +145,63 @@ TEST_F(TileSchedulerTest, GivesOnlyToAThiefThatIsAheadAndIsUp) {
   EXPECT_TRUE(steal(1, 0, 0.5F)) << "it has less left";
 }
 
-TEST_F(TileSchedulerTest, AnOverduePieceIsGivenOutAgainAndCountsOnce) {
+TEST_F(TileSchedulerTest, APieceThatItsThiefNeverGotIsGivenOutAgain) {
+  WorkerParts thief(world_, 1);
+  keeper_.trace(row_of_tiles(1, 1), {0});
+  const Piece lost = steal(1).value();
+  world_.run_for(1100ms);
+  EXPECT_FALSE(steal(2));
+  scheduler_.review();
+  world_.run_for(20ms);
+  EXPECT_TRUE(steal(2).value().has_the_paths_of(lost));
+}
+
+TEST_F(TileSchedulerTest, APieceIsLeftToASoundThiefHoweverLongItsRaysTake) {
+  WorkerParts thief(world_, 1);
+  keeper_.trace(row_of_tiles(1, 1), {0});
+  thief.trace(row_of_tiles(1, 1), {}, {0});
+  for (int second = 0; second < 60; ++second) {
+    thief.home.feed(1 << 30, std::array{WorkerParts::kJobNumber});
+    world_.run_for(1s);
+    scheduler_.review();
+    ASSERT_FALSE(steal(2));
+  }
+}
+
+TEST_F(TileSchedulerTest, CutsPiecesToTheSameTimeWhateverTheirPathsCost) {
+  keeper_.trace(row_of_tiles(1, 4), {0});
+  finish(scheduler_.take(kScheduledJob).value());
+  scheduler_.note_turn(kScheduledJob, 1000, 100'000, 200ms);
+  EXPECT_EQ(scheduler_.take(kScheduledJob).value().paths(keeper_.shot), 96);
+  for (int turn = 0; turn < 30; ++turn) scheduler_.note_turn(kScheduledJob, 1000, 10'000, 25ms);
+  EXPECT_EQ(scheduler_.take(kScheduledJob).value().paths(keeper_.shot), 768);
+}
+
+TEST_F(TileSchedulerTest, GivesAClaimedPieceWithTheRowsThatItHadAndTheRestAroundIt) {
+  keeper_.trace(row_of_tiles(1, 1), {0});
+  pb::Steal request;
+  request.set_job(kScheduledJob);
+  request.set_thief(1);
+  const Piece claim{.job = kScheduledJob, .top = 5, .rows = 3};
+  claim.write(*request.add_claims());
+  EXPECT_TRUE(Piece::from(scheduler_.serve(request).pieces().at(0), 0).has_the_paths_of(claim));
+  EXPECT_TRUE(scheduler_.serve(request).pieces().empty());
+  finish(claim);
+  uint32_t rows = claim.rows;
+  while (const std::optional<Piece> piece = scheduler_.take(kScheduledJob)) {
+    rows += piece->rows;
+    finish(*piece);
+  }
+  EXPECT_EQ(rows, kTileSide);
+  EXPECT_EQ(keeper_.keeper.progress(kScheduledJob, 0), 1);
+}
+
+TEST_F(TileSchedulerTest, ARelievedThiefsPieceIsGivenOutAgainAndCountsOnce) {
   keeper_.trace(row_of_tiles(1, 1), {0});
   const Piece stolen = steal(1).value();
   world_.run_for(200ms);
   EXPECT_FALSE(steal(2));
-  world_.run_for(20s);
+  keeper_.context.cluster.live_workers[1].is_relieved = true;
   EXPECT_FALSE(steal(1)) << "the slow thief would be no faster a second time";
   const Piece again = steal(2).value();
   EXPECT_EQ(keeper_.stats.counters(1).speculated_paths, stolen.paths(keeper_.shot));
@@ -215,6 +266,7 @@ TEST_F(TileSchedulerTest, ADeadThiefsPieceIsFreeAtOnce) {
 TEST_F(TileSchedulerTest, ATileThatLosesItsStateIsTracedAgainPastAUnitThatIsCommitting) {
   keeper_.trace(row_of_tiles(1, 8), {0});
   finish(scheduler_.take(kScheduledJob).value());
+  scheduler_.note_turn(kScheduledJob, 1024, 1024, 1ms);  // So that a piece is a whole unit.
   const Piece second = scheduler_.take(kScheduledJob).value();
   scheduler_.add(second, keeper_.blank_sums(second));
   keeper_.keeper.forget_job(kScheduledJob);

@@ -43,6 +43,8 @@ TEST_F(WorkStealerTest, PassesOverAKeeperThatRefusesAndReturnsTheSumsToTheOneTha
 }
 
 TEST_F(WorkStealerTest, AsksAKeeperThatKeepsRefusingLessAndLessOften) {
+  idle_.loader.forget_job(kStolenJob);  // For all that the thief knows, it is still loading.
+  busy_.loader.forget_job(kStolenJob);
   thief_.trace(row_of_tiles(1, 1), {}, {1});
   look_for(1s);
   const size_t at_first = idle_.steals_heard;
@@ -50,6 +52,21 @@ TEST_F(WorkStealerTest, AsksAKeeperThatKeepsRefusingLessAndLessOften) {
   EXPECT_LT(at_first, 20);
   EXPECT_GT(idle_.steals_heard, at_first);
   EXPECT_LT(idle_.steals_heard - at_first, at_first / 2);
+}
+
+TEST_F(WorkStealerTest, SeldomAsksAKeeperThatHasRunOut) {
+  busy_.loader.forget_job(kStolenJob);
+  thief_.trace(row_of_tiles(1, 1), {}, {1});
+  look_for(1s);
+  EXPECT_EQ(idle_.steals_heard, 2);
+}
+
+TEST_F(WorkStealerTest, WithNoWorkOfItsOwnFindsAKeeperThatTheLeaderDidNotSuggest) {
+  thief_.trace(row_of_tiles(1, 1), {}, {1});
+  look_for(20ms, kLastPass);
+  EXPECT_FALSE(thief_.stealer.take());
+  look_for(20ms);
+  EXPECT_TRUE(thief_.stealer.take());
 }
 
 TEST_F(WorkStealerTest, StealsNothingWhileItsOwnTilesLackTheirFirstSample) {
