@@ -97,6 +97,7 @@ class MainJob:
         explanation = self.ferry("explain", frame["job"])
         (self.options.out / f"job-{frame['job']}.txt").write_text(f"{row}\n{explanation}")
         print(f"{row}: job {frame['job']} took {frame['wall_s']:.1f} s", flush=True)
+        time.sleep(self.options.pause)
 
     def render_draft(self, row):
         """A draft has a sixty-fourth of a final's paths."""
@@ -138,6 +139,15 @@ class MainJob:
             self.render(f"{name}, working frame of a new view", self.new_shot(name), size=size)
             for _ in range(1, self.options.repeats):
                 self.render(f"{name}, working frame again", self.new_shot(name), size=size)
+
+    def step_drafted(self):
+        """As `working`, but the artist first looks at a draft of each view, for --pause seconds."""
+        width, height = map(int, self.resolution.split("x"))
+        spp = (self.options.spp or self.spp) // 4
+        for name in self.options.shots:
+            self.render(f"{name}, draft of a new view", self.new_shot(name), size=(f"{width // 4}x{height // 4}", spp))
+            row = f"{name}, working frame {self.options.pause:g} s after a draft"
+            self.render(row, self.new_shot(name), size=(f"{width // 2}x{height // 2}", spp))
 
     def step_finals(self):
         for name in self.options.shots * self.options.repeats:
@@ -205,8 +215,9 @@ def main():
     add("--out", type=pathlib.Path, required=True, help="the folder for figures and explanations")
     add("--images", type=pathlib.Path, help="the folder for shots and images (default: --out)")
     add("--repeats", type=int, default=3)
-    add("--shots", nargs="+", default=PRODUCTION_SHOTS, help="for the steps `working` and `finals`")
+    add("--shots", nargs="+", default=PRODUCTION_SHOTS, help="for the steps `working`, `drafted` and `finals`")
     add("--spp", type=int, help="in place of the size's own")
+    add("--pause", type=float, default=0, help="seconds after each frame, as if its artist were looking at it")
     add("--label", default="fault", help="what the report calls the frame of the step `fault`")
     add("--crops", type=int, default=4, help="for the step `verify` to check in each frame")
     add("--timeout", type=float, default=600, help="seconds for any one command")

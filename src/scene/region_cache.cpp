@@ -14,6 +14,16 @@ void RegionPool::set_budget(uint64_t budget) {
   keep_to_budget();
 }
 
+uint64_t RegionPool::bytes() const {
+  const std::lock_guard lock(mutex_);
+  return bytes_;
+}
+
+uint64_t RegionPool::spare() const {
+  const std::lock_guard lock(mutex_);
+  return budget_ - min(budget_, bytes_);
+}
+
 void RegionPool::keep_to_budget(const ResidentRegion* newcomer) {
   if (on_spare_) on_spare_(budget_ - min(budget_, bytes_));
   if (bytes_ > budget_) evict(newcomer);

@@ -26,6 +26,8 @@ class RegionPool {
       : on_spare_(std::move(on_spare)), budget_(budget), largest_budget_(budget) {}
 
   void set_budget(uint64_t budget);
+  uint64_t bytes() const;
+  uint64_t spare() const;  // What is left of the budget.
 
  private:
   friend class RegionCache;
@@ -42,7 +44,7 @@ class RegionPool {
 
   const OnSpare on_spare_;
 
-  std::mutex mutex_;
+  mutable std::mutex mutex_;
   std::vector<RegionCache*> caches_;
   uint64_t budget_;
   std::atomic<uint64_t> largest_budget_;
@@ -108,6 +110,10 @@ class RegionCache {
   // The bytes of evicted regions that were read again, since the count was last reset.
   uint64_t reread_bytes() const { return reread_bytes_; }
   void reset_reread_bytes() { reread_bytes_ = 0; }
+
+  bool is_resident(uint32_t region) const { return entries_[region].is_resident; }
+  // Reads a region before any ray needs it.
+  void read_ahead(uint32_t region) { get(region); }
 
   // The top for the rays of all threads, or null. See TopKeeper.
   std::shared_ptr<const TreeTop> top() const { return top_keeper_.top(); }

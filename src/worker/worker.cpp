@@ -179,6 +179,10 @@ class Worker::Parts {
     }
     for (const pb::ReplicaAssignments& assignments : plan.assignments())
       replicators_.apply(assignments);
+    for (const pb::SceneHeat& heat : plan.heat()) {
+      replicators_.apply(heat);
+      if (heat.is_expected()) loader_.expect(heat.scene());
+    }
     review_tracing();
   }
 

@@ -3,6 +3,8 @@
 #include <cstdint>
 #include <string>
 
+#include "protocol/replica_price.h"
+
 namespace ferry {
 
 // How much each worker may hold in replicas. By default only its free memory limits that.
@@ -16,6 +18,8 @@ struct ReplicaAllowance {
   uint64_t planned_bytes(uint64_t geometry_bytes, uint64_t worker_memory) const;
 
   double of_geometry = 1;
+  // Only the load simulator changes it, since its regions stand for larger ones.
+  double rent_bytes = kRentBytes;
 };
 
 }  // namespace ferry

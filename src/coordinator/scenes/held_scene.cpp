@@ -41,6 +41,7 @@ HeldScene::HeldScene(LeaderContext& context, const Membership& membership, pb::S
       copies_(context, membership, decode_placement(record_),
               record_.geometry_bytes() + record_.texture_bytes(), first_revision != 0),
       balancer_(copies_.placement().size(), context.runtime.now()),
+      heat_(copies_.placement().size(), record_.heat()),
       last_reported_(context.runtime.now()),
       last_whole_(context.runtime.now()),
       shared_at_revision_(membership.revision()),
@@ -103,6 +104,11 @@ void HeldScene::hear(WorkerNumber worker, const pb::SceneReport& report) {
   membership_revision_ = 0;
 }
 
+void HeldScene::hear(WorkerNumber worker, const pb::Traffic& traffic) {
+  heat_.hear(traffic, context_.runtime.now());
+  balancer_.hear(worker, traffic);
+}
+
 void HeldScene::forget_worker(WorkerNumber worker) {
   hear(worker, pb::SceneReport());
   copies_.forget_worker(worker);
@@ -159,7 +165,7 @@ void HeldScene::review_assignees() {
     least_room = min(least_room, replica_bytes(home));
   const HotRegionBalancer::Farm farm{servers, membership_.homes(),
                                      record_.geometry_bytes() / max<size_t>(servers.size(), 1),
-                                     least_room};
+                                     least_room, context_.options.replicas.rent_bytes};
   if (!balancer_.review(farm, context_.runtime.now())) return;
   assignments_revision_ = context_.plan.stamp();
   const bool is_in_force = std::ranges::count(balancer_.plan().ready(), true) > 0;
@@ -167,6 +173,25 @@ void HeldScene::review_assignees() {
   if (is_in_force && !was_in_force)
     context_.runtime.info("assigned replicas take some of the rays of scene {}",
                           LogField("scene", record_.name()));
+}
+
+void HeldScene::review_heat(bool is_farm_idle, bool is_expected) {
+  const Instant now = context_.runtime.now();
+  if (is_expected && !is_expected_) {
+    publish_servers();
+    heat_revision_ = context_.plan.stamp();
+  }
+  is_expected_ = is_expected;
+  const uint64_t region_bytes = record_.geometry_bytes() / max(record_.regions(), 1U);
+  const HeatMap::Farm farm{max<size_t>(membership_.homes().size(), 1), is_farm_idle,
+                           static_cast<double>(region_bytes) / context_.options.replicas.rent_bytes};
+  if (!heat_.review(farm, now)) return;
+  heat_revision_ = context_.plan.stamp();
+  if (!is_farm_idle) return;
+  *record_.mutable_heat() = heat_.plan();
+  if (heat_saved_at_ && now - *heat_saved_at_ < kUseRecordPeriod) return;
+  heat_saved_at_ = now;
+  save();
 }
 
 size_t HeldScene::review_copies() {
@@ -271,7 +296,7 @@ size_t HeldScene::survey() {
   const size_t looked_at = copies_.survey();
   if (looked_at == 0) return 0;
   fullness_is_stale_ = true;
-  if (traced_) publish_servers();
+  if (traced_ || is_expected_) publish_servers();
   return looked_at;
 }
 
@@ -516,6 +541,13 @@ void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan)
       max(servers_revision_, assignments_revision_) > since) {
     pb::ReplicaAssignments& assignments = *plan.add_assignments() = balancer_.plan();
     assignments.set_scene(record_.index().id());
+  }
+  // A worker that has just started has no use for the heat of any other scene.
+  if (heat_revision_ > since && (since > 0 || traced_ || is_expected_)) {
+    pb::SceneHeat& heat = *plan.add_heat();
+    heat.set_scene(record_.index().id());
+    heat.set_is_expected(is_expected_);
+    *heat.mutable_heat() = heat_.plan();
   }
 }
 

@@ -4,6 +4,7 @@
 
 #include "coordinator/blobs/blob_directory.h"
 #include "coordinator/scenes/footprint.h"
+#include "coordinator/scenes/heat_map.h"
 #include "coordinator/scenes/hot_region_balancer.h"
 #include "coordinator/scenes/region_copies.h"
 #include "coordinator/scenes/store_check.h"
@@ -32,7 +33,7 @@ class HeldScene {
   void require_readable() const;  // Throws BadInput.
 
   void hear(WorkerNumber worker, const pb::SceneReport& report);
-  void hear(WorkerNumber worker, const pb::Traffic& traffic) { balancer_.hear(worker, traffic); }
+  void hear(WorkerNumber worker, const pb::Traffic& traffic);
   void forget_worker(WorkerNumber worker);
   // Chooses servers, replaces lost holders, gives new workers their share, and notices when the
   // scene is fully copied. Returns about how many regions it looked at.
@@ -52,6 +53,8 @@ class HeldScene {
   // Moves the scene to the state COPYING, from which `review` moves it on to HELD.
   void await_copies();
   void set_traced(bool traced);
+  // Tells the workers which regions are hot, if that is due. `is_expected` is as in pb::SceneHeat.
+  void review_heat(bool is_farm_idle, bool is_expected);
   // Sets the view of the scene's first job in the lineup.
   void set_view(const std::string& view) { balancer_.set_view(view); }
   // Until this is called the scene's blobs cannot be told from garbage, so only shots are
@@ -196,6 +199,10 @@ class HeldScene {
   HotRegionBalancer balancer_;
   uint64_t assignments_revision_ = 0;  // Zero until there is a plan.
   bool has_ready_assignee_ = false;
+  HeatMap heat_;
+  uint64_t heat_revision_ = 0;
+  std::optional<Instant> heat_saved_at_;
+  bool is_expected_ = false;
   uint32_t common_copies_ = 0;
   uint32_t staying_common_copies_ = 0;
   Instant last_reported_;  // When it last lacked no report.

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "protocol/control.pb.h"
+#include "protocol/replica_price.h"
 #include "protocol/terms.h"
 #include "runtime/runtime.h"
 
@@ -25,6 +26,7 @@ class HotRegionBalancer {
     std::span<const WorkerNumber> candidates;  // Sorted.
     uint64_t region_bytes = 0;                 // On average.
     uint64_t replica_bytes = 0;                // For each worker.
+    double rent_bytes = kRentBytes;
   };
 
   // At first the balancer only listens, and adopts the assignments that an earlier leader made. It

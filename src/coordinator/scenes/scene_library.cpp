@@ -122,6 +122,7 @@ void SceneLibrary::review() {
     if (work < kRegionsPerTick) work += scene.find_lost_regions(directory_);
     if (work < kRegionsPerTick) work += scene.review_common_blobs(directory_);
   }
+  review_heat();
   size_t blobs = 0;
   for (auto& [id, scene] : scenes_) {
     if (blobs < 2 * kMaxIdsPerCall) blobs += scene.review_store(directory_);
@@ -131,6 +132,20 @@ void SceneLibrary::review() {
   drop_unwanted();
   context_.memory.scenes = load().memory;
   for (auto& [id, scene] : scenes_) scene.charge_to(artist_of(name_of(scene)));
+}
+
+// The next job is most likely to be of the scene that was last pushed or traced.
+void SceneLibrary::review_heat() {
+  bool is_idle = true;
+  const HeldScene* latest = nullptr;
+  for (const auto& [id, scene] : scenes_) {
+    is_idle &= !scene.is_traced();
+    if (latest == nullptr || scene.unused_since() > latest->unused_since()) latest = &scene;
+  }
+  for (auto& [id, scene] : scenes_) {
+    scene.review_heat(is_idle, is_idle && &scene == latest && scene.is_whole() &&
+                                   !scene.record().removed());
+  }
 }
 
 void SceneLibrary::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {

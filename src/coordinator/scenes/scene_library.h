@@ -98,6 +98,7 @@ class SceneLibrary {
   void locate_blobs(Push push);
   void place(const Push& push);
   void list_needs(const Push& push);
+  void review_heat();
   void learn_blobs();
   void hold_blobs(HeldScene& scene, const SceneIndex& index);
   void drop_unwanted();

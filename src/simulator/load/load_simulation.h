@@ -33,6 +33,8 @@ struct LoadScenario {
   // bytes and steps are then the real kernel's, but only small frames can be afforded.
   uint64_t harbor_bytes = 0;
   bool is_production = false;  // Whether that harbor has fur, skin and smoke.
+  // Each of its regions costs as much to copy as one that is so many times as big.
+  uint32_t region_scale = 1;
 
   uint32_t width = 3840;
   uint32_t height = 2160;
@@ -40,7 +42,9 @@ struct LoadScenario {
   bool has_textures = false;  // Whether the model has. A real harbor always does.
   bool clamps = false;        // Whether the shots keep their clamp.
   // The rounds follow one another. The views of a round, such as "aerial+market", run at once.
+  // A view such as "market/4" is a draft, with a quarter of the width and of the height.
   std::vector<std::string> rounds = {"waterfront", "waterfront"};
+  uint32_t pause_seconds = 2;  // Before each round.
 
   // It strikes in the last round, when this share of the first frame's paths have been started.
   Fault fault = Fault::kNone;

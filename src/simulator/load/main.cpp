@@ -17,7 +17,9 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.option_defaults()->always_capture_default();
   app.add_option("rounds", load.rounds,
                  "Frames, one after another: waterfront, aerial, market, or relit for the last "
-                 "with its lights moved. Join with + those that are to run at once");
+                 "with its lights moved. Join with + those that are to run at once. VIEW/4 is a "
+                 "draft, a quarter as wide and as high");
+  app.add_option("--pause", load.pause_seconds, "The seconds before each round");
   app.add_option("--seed", load.seed);
   app.add_option("--workers", load.workers)->check(CLI::Range(1, 4096));
   app.add_option("--workers-per-machine", load.workers_per_machine)->check(CLI::Range(1, 128));
@@ -34,6 +36,8 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--harbor", load.harbor_bytes, "Really trace a harbor of this size, and its shots")
       ->transform(CLI::AsSizeValue(false));
   app.add_flag("--production", load.is_production, "Add fur, skin and smoke to that harbor");
+  app.add_option("--region-scale", load.region_scale, "Its regions stand for so many times their size")
+      ->check(CLI::Range(1, 512));
   app.add_option("--width", load.width);
   app.add_option("--height", load.height);
   app.add_option("--spp", load.samples);

@@ -140,7 +140,6 @@ ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch s
   if (!model_.has_hops()) return {TrafficModel::kSteps};
   const uint64_t dice = scramble(uint64_t{frame_->shot.seed} << 48 | uint64_t{sample} << 32 |
                                  uint32_t{pixel.y} << 16 | row_of(pixel).x);
-  const bool is_counted = scramble(dice + pixel.x) % kRegionScale < paths;
   for (Stretch end = start;; ++end.steps) {
     if (end.steps == TrafficModel::kSteps) return end;
     if (end.steps > start.steps)
@@ -148,7 +147,7 @@ ModelTracer::Stretch ModelTracer::follow(Pixel pixel, uint16_t sample, Stretch s
           model_.next_region(end.region, static_cast<uint16_t>(dice >> 16 * (end.steps - 1)));
     const bool is_here = routes_->workers[end.region] == self_;
     const bool is_retry = !is_new && !is_here && end.steps == start.steps;
-    if (is_counted) (is_retry ? retries_ : visits_).count(end.region);
+    (is_retry ? retries_ : visits_).count(end.region, paths);
     if (!is_here) return end;
   }
 }

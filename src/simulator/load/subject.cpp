@@ -1,5 +1,6 @@
 #include "simulator/load/subject.h"
 
+#include "base/knob.h"
 #include "protocol/control.pb.h"
 #include "shading/shot/shot_json.h"
 #include "simulator/load/model_tracer.h"
@@ -16,18 +17,19 @@ constexpr double kCastStepMicroseconds = 0.02;
 // A model's rays and results have no light, direction or hit, which real ones spend bytes on.
 constexpr double kRealBatchOverModels = 1.5;
 
-// A reply that carries one of the model's regions stands for a much longer one.
-size_t modelled_size(ByteView message) {
+// A reply that carries a region stands for one that is `region_scale` times as long.
+size_t modelled_size(uint32_t region_scale, double batch_scale, size_t most_region_bytes,
+                     ByteView message) {
   constexpr size_t kTrailerBytes = 9;
   if (message[message.size() - kTrailerBytes] == 1)
-    return static_cast<size_t>(static_cast<double>(message.size()) * kRealBatchOverModels);
+    return static_cast<size_t>(static_cast<double>(message.size()) * batch_scale);
   pb::Envelope envelope;
   const bool is_region =
-      message.size() > kKilobyte && message.size() < 2 * kModelRegionBytes &&
+      message.size() > kKilobyte && message.size() < most_region_bytes &&
       message[message.size() - kTrailerBytes] == 0 &&
       envelope.ParseFromArray(message.data(), static_cast<int>(message.size() - kTrailerBytes)) &&
       !envelope.response().data().empty();
-  return is_region ? message.size() * kRegionScale : message.size();
+  return is_region ? message.size() * region_scale : message.size();
 }
 
 // The real tracer, which charges its process for what it has counted.
@@ -53,9 +55,13 @@ class ChargedTracer final : public Tracer {
     TraceOutput output = real_.trace(bundles, routes, held);
     const uint64_t steps = meter().steps() - before;
     work_.cast_steps += steps;
+    double hops = 0;
+    output.runs.for_each_run([&](WorkerNumber, const Run& run) {
+      if (run.kind == RunKind::kRays) hops += RayRecord::measure(run.records, run.records.size()).rays;
+    });
     process_.spend(Duration(static_cast<int64_t>(
-        kTurnMicroseconds + static_cast<double>(output.rays) * kRayMicroseconds +
-        static_cast<double>(steps) * kCastStepMicroseconds)));
+        kTurnMicroseconds + KNOB(COST, 1) * (static_cast<double>(output.rays) * kRayMicroseconds +
+        static_cast<double>(steps) * kCastStepMicroseconds) + hops * (KNOB(COST, 1) > 1 ? 1.7 : 0))));
     return output;
   }
 
@@ -76,10 +82,12 @@ std::shared_ptr<Tracer> make(const LoadedJob& job, WorkerNumber self, Process& p
 Subject modelled_harbor(bool has_textures) {
   return {has_textures ? textured_model_scene() : model_scene(),
           [](const std::string& view) { return TrafficModel::named(view).shot(); },
-          make<ModelTracer>, modelled_size};
+          make<ModelTracer>,
+          std::bind_front(modelled_size, kRegionScale, kRealBatchOverModels, 2 * kModelRegionBytes),
+          kRegionScale};
 }
 
-Subject traced_harbor(uint64_t bytes, bool is_production) {
+Subject traced_harbor(uint64_t bytes, bool is_production, uint32_t region_scale) {
   const auto scene = std::make_shared<const ToyScene>(
       bake_harbor({.size = bytes, .region_size = kTracedRegionBytes, .production = is_production}));
   const auto shot = [scene](const std::string& view) {
@@ -88,7 +96,8 @@ Subject traced_harbor(uint64_t bytes, bool is_production) {
     }
     throw BadInput("the harbor has no shot called '{}'", view);
   };
-  return {scene, shot, make<ChargedTracer>};
+  return {scene, shot, make<ChargedTracer>,
+          std::bind_front(modelled_size, region_scale, 1, 2 * kTracedRegionBytes), region_scale};
 }
 
 }  // namespace ferry::simulator

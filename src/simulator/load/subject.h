@@ -15,12 +15,13 @@ struct Subject {
   std::function<std::shared_ptr<Tracer>(const LoadedJob&, WorkerNumber, Process&, TracedWork&)>
       make_tracer;
   std::function<size_t(ByteView message)> modelled_size;  // See Network.
+  uint32_t region_scale = 1;  // Each region stands for one that is so many times as big.
 };
 
 // A harbor of any size, in which no ray is traced. See TrafficModel.
 Subject modelled_harbor(bool has_textures);
 // A real one with its own shots and textures, which the real kernel traces. A turn's time is worked
 // out from its counts, so a run is the same on every machine.
-Subject traced_harbor(uint64_t bytes, bool is_production);
+Subject traced_harbor(uint64_t bytes, bool is_production, uint32_t region_scale);
 
 }  // namespace ferry::simulator

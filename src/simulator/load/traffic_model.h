@@ -7,7 +7,7 @@ namespace ferry::simulator {
 
 // A scene of some thousands of tiny regions, which the farm stores, places and replicates like any
 // other. No ray is really traced in it. Each region stands for one that is kRegionScale times as
-// big, so visits are counted that much more rarely, and a copy takes that much longer to send.
+// big, so a copy costs that many more visits, and takes that much longer to send.
 inline constexpr uint32_t kRegionScale = 512;
 inline constexpr uint64_t kModelRegionBytes = 4 * kKilobyte;
 std::shared_ptr<const ToyScene> model_scene();

@@ -6,6 +6,7 @@
 #include "bake/bake_task.h"
 #include "net/transport.h"
 #include "protocol/control.pb.h"
+#include "protocol/replica_price.h"
 #include "store/objects/object_store.h"
 
 namespace ferry {
@@ -35,6 +36,8 @@ struct WorkerOptions {
   // Begins to denoise a block, off the worker's own threads. It is empty if the library is missing.
   std::function<std::future<pb::Response>(pb::DenoiseInput)> denoise;
   OpenStore open_store;  // For a farm that has a store.
+  // Only the load simulator changes it, since its regions stand for larger ones.
+  double rent_bytes = kRentBytes;
 };
 
 }  // namespace ferry

@@ -51,6 +51,7 @@ void JobLoader::apply(const pb::JobPlan& plan) {
   // A malformed id is refused here, since a later review would have nobody to throw to.
   for (const pb::BlobRef& blob : blobs_of(plan)) blob_id(blob);
   Job& job = jobs_[job_number(plan.job())] = {plan, {plan.job()}};
+  job.loaded.frame_paths = plan.frame_paths();
   job.plan.clear_tiles();
   job.plan.clear_shot_text();
   const ByteView text = bytes_of(plan.shot_text());
@@ -80,6 +81,15 @@ void JobLoader::review() {
   for (auto& [number, job] : jobs_) {
     if (const auto* scene = scenes_.find(job.plan.scene())) job.loaded.servers = scene->servers;
   }
+}
+
+// A loaded index takes up to twice the size of its blob.
+void JobLoader::expect(const std::string& id) {
+  const PlannedScenes::Scene* scene = scenes_.find(id);
+  if (scene == nullptr || !jobs_.empty() || memory_.find(id) || !memory_.is_half_empty()) return;
+  if (scene->is_too_large || scene->index.bytes() > context_.budget.scene / 8) return;
+  if (context_.blobs.has(blob_id(scene->index)) && !context_.cluster.is_drained())
+    load_scene(scene->index);
 }
 
 // The leader traces only what fits the smallest worker that was up at the time, and this one may

@@ -17,6 +17,9 @@ class JobLoader {
   // Reserves memory for the jobs, and starts to load whatever they lack. Call it after each plan.
   void review();
 
+  // Loads a scene that no job needs yet, if this worker is idle and has much memory to spare.
+  void expect(const std::string& scene);
+
   // These three take a job's number. `ready` returns null until the job can be traced.
   bool is_planned(uint32_t job) const { return jobs_.contains(job); }
   const LoadedJob* ready(uint32_t job) const;

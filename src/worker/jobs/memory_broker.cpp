@@ -27,6 +27,7 @@ void MemoryBroker::set_job_demand(SceneMemory::Demand demand) {
   job_demand_ = std::move(demand);
   divide();
   make_room();
+  replicators_.review();
 }
 
 bool MemoryBroker::reserve(uint64_t bytes) {

@@ -2,8 +2,7 @@
 
 #include <algorithm>
 #include <numeric>
-
-#include "protocol/replica_price.h"
+#include "base/knob.h"
 
 namespace ferry {
 namespace {
@@ -15,12 +14,11 @@ constexpr float kColdShare = 1.0F / 32;
 constexpr float kAssignedVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
 
-float price(uint64_t bytes) { return static_cast<float>(bytes) / kRentBytes; }
-
 }  // namespace
 
-RentOrBuy::RentOrBuy(const ReplicaCache& replica_cache)
+RentOrBuy::RentOrBuy(const ReplicaCache& replica_cache, double rent_bytes)
     : replica_cache_(replica_cache),
+      rent_bytes_(static_cast<float>(rent_bytes)),
       visits_(replica_cache.scene().regions().size()),
       assigned_(visits_.size()) {}
 
@@ -42,11 +40,16 @@ float RentOrBuy::worth(uint32_t region) const {
   return visits(region) / static_cast<float>(replica_cache_.scene().regions()[region].bytes);
 }
 
+bool RentOrBuy::has_paid(uint32_t region, float share) const {
+  return worth(region) >= share * price(1) &&
+         visits(region) >= share * price(replica_cache_.size_of(region).copied);
+}
+
 bool RentOrBuy::is_cold(uint32_t region) const { return worth(region) < kColdShare * price(1); }
 
 void RentOrBuy::note_work(Duration time) {
   work_since_fading_ += time;
-  if (work_since_fading_ < kHalfLife) return;
+  if (work_since_fading_ < kHalfLifeOfVisits) return;
   work_since_fading_ = {};
   fade(0.5F);
 }
@@ -66,10 +69,9 @@ void RentOrBuy::review(ReplicaSize limit) {
       !(replica_cache_.size() + ReplicaSize{limit.copied / 4, limit.resident / 4}).fits(limit);
   candidates_.clear();
   for (uint32_t region = 0; region < visits_.size(); ++region) {
-    if (worth(region) < price(1) || replica_cache_.is_served(region)) continue;
-    if (replica_cache_.replicas().contains(region)) continue;
-    const ReplicaSize size = replica_cache_.size_of(region);
-    if (size.fits(limit) && visits(region) >= price(size.copied)) candidates_.push_back(region);
+    if (!has_paid(region, is_idle_ ? KNOB(IDLE, kIdlePrice) : 1) || replica_cache_.is_served(region)) continue;
+    if (!replica_cache_.replicas().contains(region) && replica_cache_.size_of(region).fits(limit))
+      candidates_.push_back(region);
   }
   std::ranges::stable_sort(candidates_, {}, [&](uint32_t region) { return worth(region); });
   // It costs much to find out that a candidate can displace nothing.
@@ -84,8 +86,12 @@ std::optional<RentOrBuy::Purchase> RentOrBuy::next(
     const uint32_t region = *--place;
     if (!can_fetch(region)) continue;
     place = candidates_.erase(place);
-    if ((replica_cache_.size() + replica_cache_.size_of(region)).fits(limit))
-      return Purchase{region};
+    const ReplicaSize total = replica_cache_.size() + replica_cache_.size_of(region);
+    if (!has_paid(region, 1)) {
+      if (is_idle_ && total.fits({static_cast<uint64_t>(limit.copied * KNOB(HALF, 0.5)), limit.resident})) return Purchase{region};
+      continue;
+    }
+    if (total.fits(limit)) return Purchase{region};
     if (victims.empty()) victims = eviction_order();
     if (std::optional<Purchase> purchase = displace_for(region, victims, limit)) return purchase;
   }
@@ -116,6 +122,15 @@ std::vector<uint32_t> RentOrBuy::eviction_order() const {
   }
   std::ranges::stable_sort(held, {}, [&](uint32_t region) { return worth(region); });
   return held;
+}
+
+std::vector<uint32_t> RentOrBuy::served_by_visits() const {
+  std::vector<uint32_t> served;
+  for (uint32_t region = 0; region < visits_.size(); ++region) {
+    if (replica_cache_.is_served(region)) served.push_back(region);
+  }
+  std::ranges::stable_sort(served, {}, [&](uint32_t region) { return worth(region); });
+  return served;
 }
 
 }  // namespace ferry

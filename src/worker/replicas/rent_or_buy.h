@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/replica_price.h"
 #include "runtime/runtime.h"
 #include "worker/replicas/replica_cache.h"
 
@@ -14,19 +15,19 @@ namespace ferry {
 // traces, so an idle farm forgets nothing.
 class RentOrBuy {
  public:
-  // Visits count half as much after the worker has traced for this long.
-  static constexpr Duration kHalfLife = 5s;
-
   struct Purchase {
     uint32_t region = 0;
     std::vector<uint32_t> displaced;
   };
 
-  explicit RentOrBuy(const ReplicaCache& replica_cache);
+  explicit RentOrBuy(const ReplicaCache& replica_cache, double rent_bytes = kRentBytes);
 
-  void note_visits(uint32_t region, uint32_t count) {
-    visits_[region] += static_cast<float>(count);
-  }
+  void note_visits(uint32_t region, float count) { visits_[region] += count; }
+  // The region's visits count as no fewer than those of the farm's average worker.
+  void note_heat(uint32_t region, float count) { visits_[region] = max(visits_[region], count); }
+  // While the farm is idle, regions that have paid only kIdlePrice are bought too. They displace
+  // nothing, and leave half of the room to texture pages and kept hits.
+  void set_idle(bool is_idle) { is_idle_ = is_idle; }
   void note_work(Duration time);
   // If the cache is full, scales all visit counts down to what would have paid for the cache once.
   // So even a draft can displace the replicas of a view that was traced for a long time.
@@ -48,6 +49,8 @@ class RentOrBuy {
 
   // Returns the replicas that have arrived, those with the fewest visits per byte first.
   std::vector<uint32_t> eviction_order() const;
+  // Returns the regions that this worker serves, in the same order.
+  std::vector<uint32_t> served_by_visits() const;
   // Whether the region's visits have fallen far below the number that would buy it.
   bool is_cold(uint32_t region) const;
   // Whether it has had next to no visits of late.
@@ -56,18 +59,22 @@ class RentOrBuy {
  private:
   static constexpr float kFewVisits = 4;
 
+  float price(uint64_t bytes) const { return static_cast<float>(bytes) / rent_bytes_; }
   float visits(uint32_t region) const;
+  bool has_paid(uint32_t region, float share) const;
   float worth(uint32_t region) const;
   std::optional<Purchase> displace_for(uint32_t region, std::span<const uint32_t> victims,
                                        ReplicaSize limit) const;
   void fade(float factor);
 
   const ReplicaCache& replica_cache_;
+  const float rent_bytes_;
   std::vector<float> visits_;
   std::vector<bool> assigned_;
   Duration work_since_fading_{};
   std::vector<uint32_t> candidates_;  // The best is last.
   bool is_full_ = false;
+  bool is_idle_ = false;
 };
 
 }  // namespace ferry

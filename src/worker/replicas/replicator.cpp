@@ -1,5 +1,6 @@
 #include "worker/replicas/replicator.h"
 
+#include "base/knob.h"
 #include "protocol/stages.h"
 #include "protocol/view.h"
 
@@ -33,7 +34,7 @@ Replicator::Replicator(const WorkerContext& context, JobStats& stats, BlobFetche
       scene_(std::move(scene)),
       index_(*scene_->index),
       replica_cache_(index_),
-      policy_(replica_cache_),
+      policy_(replica_cache_, context.options.rent_bytes),
       traced_(index_.regions().size()),
       forwarded_(index_.regions().size()) {}
 
@@ -42,7 +43,18 @@ void Replicator::note(const Turn& turn) {
   const auto is_here = [&](uint32_t region) {
     return turn.routes.workers[region] == context_.cluster.number;
   };
-  for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
+  const bool is_early = job_number(job.id) != owner_of(job_number(job.id)) && KNOB(PHI, 0) > 0;
+  const Shot& shot = job.frame->shot;
+  const float weight = is_early ? KNOB(PHI, 0) * static_cast<float>(job.frame_paths) / static_cast<float>(shot.window().area() * shot.samples) : 1;
+  for (const auto& [region, count] : visits) {
+    if (!is_here(region)) continue;
+    traced_[region] += count;
+    heat_[region] += weight * static_cast<float>(count);
+  }
+  is_forecast_ |= is_early;
+  work_ += time / context_.options.threads;
+  has_idle_heat_ = false;
+  const float own = KNOB(VISIT, 1) * (is_first_pass ? max<float>(1, KNOB(OWN, 0) * shot.samples) : 1) * (1 - KNOB(NOGUEST, 0) * guest_share);
   if (is_first) put_first(job);
   if (is_first && is_first_pass) {
     previewing_until_ =
@@ -52,16 +64,18 @@ void Replicator::note(const Turn& turn) {
   // Until the cache is full, the jobs do not compete for it.
   if (has_weight || !policy_.is_full()) {
     policy_.note_work(time / context_.options.threads);
-    for (const auto& [region, count] : visits) policy_.note_visits(region, count);
+    for (const auto& [region, count] : visits) policy_.note_visits(region, own * count);
     // A home whose rays are all deferred makes no visits, and has only its retries to learn from.
-    for (const auto& [region, count] : retries) policy_.note_visits(region, count);
+    for (const auto& [region, count] : retries) policy_.note_visits(region, KNOB(RETRY, 1) * count);
     review_soon();
   }
   if (!has_weight) return;
-  busy_ += time;
-  guest_time_ += std::chrono::duration_cast<Duration>(time * guest_share);
+  const double ahead = is_first && job_number(job.id) != owner_of(job_number(job.id)) ? max(1.0, KNOB(PSI, 0) * static_cast<double>(job.frame_paths) / static_cast<double>(shot.window().area() * shot.samples)) : 1;
+  is_forecast_ |= ahead > 1;
+  busy_ += std::chrono::duration_cast<Duration>(time * ahead);
+  guest_time_ += std::chrono::duration_cast<Duration>(time * guest_share * ahead);
   for (const auto& [region, count] : visits) {
-    if (!is_here(region)) forwarded_.count(region, count);
+    if (!is_here(region)) forwarded_.count(region, static_cast<uint32_t>(count * ahead));
   }
 }
 
@@ -91,12 +105,14 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
   const WorkerNumber self = context_.cluster.number;
   RouteOverrides route_overrides;
   assigned_.clear();
+  bool lacks_ready = false;
   for (int next = 0; next < plan.regions_size();) {
     const uint32_t region = plan.regions(next);
     std::vector<WorkerNumber> ready;
     bool is_assignee = false;
     for (; next < plan.regions_size() && plan.regions(next) == region; ++next) {
       is_assignee |= plan.assignees(next) == self;
+      lacks_ready |= plan.assignees(next) == self && !plan.ready(next) && region < index_.regions().size() && replica_cache_.is_at_hand(region);
       if (plan.ready(next)) ready.push_back(static_cast<WorkerNumber>(plan.assignees(next)));
     }
     if (region >= index_.regions().size()) continue;
@@ -107,17 +123,29 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
     }
   }
   policy_.set_assigned(assigned_);
+  has_new_assigned_ |= KNOB(READY, 0) && !assigned_.empty() && lacks_ready;
   if (route_overrides != route_overrides_) changed_ = true;
   route_overrides_ = std::move(route_overrides);
   review_soon();
   publish();
 }
 
+void Replicator::apply(const pb::Heat& heat) {
+  for (int i = 0; i < min(heat.regions_size(), heat.visits_size()); ++i) {
+    if (heat.regions(i) < index_.regions().size() && is_a_count(heat.visits(i)))
+      policy_.note_heat(heat.regions(i), heat.visits(i) * KNOB(HEAT, 1));
+  }
+  has_idle_heat_ = !context_.cluster.is_tracing() && KNOB(FILL, 1);
+  review_soon();
+}
+
 void Replicator::describe(pb::Heartbeat& heartbeat, double congestion) {
   const Instant now = context_.runtime.now();
-  if (now - last_told_ < traffic_period(context_.cluster.live_workers.size())) return;
-  if (!planned_.servers(index_) || room().copied == 0) return;
+  const bool is_traced = planned_.servers(index_) != nullptr;
+  const bool is_due = now - last_told_ >= traffic_period(max<size_t>(KNOB(AS, 0), context_.cluster.live_workers.size()));
+  if (room().copied == 0 || (is_traced ? !is_due && !is_forecast_ && !has_new_assigned_ : heat_.empty())) return;
   last_told_ = now;
+  has_new_assigned_ = false;
   pb::Traffic& traffic = *heartbeat.add_traffic();
   traffic.set_scene(index_.id().hex());
   traffic.set_busy_microseconds(std::exchange(busy_, {}).count());
@@ -127,6 +155,12 @@ void Replicator::describe(pb::Heartbeat& heartbeat, double congestion) {
     traffic.add_regions(region);
     traffic.add_forwarded(count);
   }
+  for (const auto& [region, visits] : std::exchange(heat_, {})) {
+    traffic.mutable_heat()->add_regions(region);
+    traffic.mutable_heat()->add_visits(visits);
+  }
+  traffic.set_work_microseconds(std::exchange(work_, {}).count());
+  traffic.set_is_forecast(std::exchange(is_forecast_, false));
   for (const uint32_t region : assigned_) {
     if (replica_cache_.is_at_hand(region)) traffic.add_assigned_at_hand(region);
   }
@@ -150,7 +184,7 @@ void Replicator::review_soon() {
 }
 
 void Replicator::review() {
-  if (const auto servers = planned_.servers(index_)) {
+  if (const auto servers = planned_.last_servers(index_)) {
     if (servers != servers_) {
       servers_ = servers;
       std::vector<bool> served;
@@ -162,10 +196,32 @@ void Replicator::review() {
     }
     scene_->served_bytes = served_bytes_in_use();
     evict();
+    policy_.set_idle(is_idle());
     policy_.review(room());
     buy();
+    if (is_idle() && KNOB(AHEAD, 1)) unread_ = policy_.served_by_visits();
+    read_ahead();
   }
   publish();
+}
+
+// A region that cannot be read is left to the rays that need it, which report that.
+void Replicator::read_ahead() {
+  if (is_reading_) return;
+  for (; is_idle() && !unread_.empty(); unread_.pop_back()) {
+    const uint32_t region = unread_.back();
+    if (scene_->regions.is_resident(region) || !replica_cache_.is_served(region)) continue;
+    if (replica_cache_.size_of(region).resident > memory_.room_to_read_ahead()) break;
+    is_reading_ = true;
+    unread_.pop_back();
+    return context_.runtime.try_in(
+        Runtime::Pool::kDisk, [scene = scene_, region] { scene->regions.read_ahead(region); },
+        lifetime_.guard([this](const std::string&) {
+          is_reading_ = false;
+          read_ahead();
+        }));
+  }
+  unread_.clear();
 }
 
 // A served region that no ray visits stays on the disk, and leaves its room to the replicas.
@@ -222,12 +278,15 @@ bool Replicator::may_fetch_more() const {
     bytes += min(index_.regions()[region].bytes, kBlobChunkBytes);
     timely += size_t{now - fetch.since < kOverdue};
   }
-  if (now < previewing_until_ && timely >= kFetchesDuringAPreview) return false;
+  if (is_idle()) return fetches_.size() < KNOB(IDLEF, 2);
+  if (KNOB(FETCHES, 0) > 0) return timely < KNOB(FETCHES, 0) && fetches_.size() < KNOB(MOSTF, 16);
+  if (KNOB(RESTRAIN, 1) && now < previewing_until_ && timely >= kFetchesDuringAPreview) return false;
   return fetches_.size() < kLeastFetches ||
          (fetches_.size() < kMostFetches && bytes < context_.budget.sending);
 }
 
 void Replicator::buy() {
+  policy_.set_idle(is_idle());
   const auto can_fetch = [&](uint32_t region) {
     return std::ranges::count(fetches_, (*servers_)[region], [](const auto& entry) {
              return entry.second.server;
@@ -257,6 +316,7 @@ void Replicator::finish(uint32_t region, FetchedReplica fetched) {
     stats_.counters(first_job_).replica_bytes += fetched.bytes_from_peers;
   if (fetched.region && !replica_cache_.is_served(region)) {
     replica_cache_.fill(region, std::move(fetched.region));
+    has_new_assigned_ |= KNOB(READY, 0) && std::ranges::count(assigned_, region) > 0;
     changed_ = true;
   } else {
     drop(region);

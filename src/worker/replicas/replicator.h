@@ -38,10 +38,12 @@ class Replicator {
   const std::shared_ptr<LoadedScene>& scene() const { return scene_; }
   void note(const Turn& turn);
 
+  void review_soon();
   // Evicts the replicas for which there is no longer room.
   void trim();
 
   void apply(const pb::ReplicaAssignments& plan);
+  void apply(const pb::Heat& heat);
   // A worker whose links are congested has idle cores, and yet no room for other workers' rays. So
   // it reports those as dearer by `congestion`.
   void describe(pb::Heartbeat& heartbeat, double congestion);
@@ -56,13 +58,14 @@ class Replicator {
   };
 
   ReplicaSize room() const;
+  bool is_idle() const { return has_idle_heat_ && !context_.cluster.is_tracing(); }
   void put_first(const LoadedJob& job);
-  void review_soon();
   void review();
   uint64_t served_bytes_in_use() const;
   void publish();
   void evict();
   void drop(uint32_t region);
+  void read_ahead();
   bool may_fetch_more() const;
   void buy();
   void finish(uint32_t region, FetchedReplica fetched);
@@ -80,13 +83,21 @@ class Replicator {
   std::vector<uint32_t> assigned_;
   RouteOverrides route_overrides_;
   std::vector<uint64_t> traced_;  // The rays traced here, by region.
-  // This and the next two cover the time since the last report to the leader.
+  // This and the next five cover the time since the last report to the leader.
+  std::map<uint32_t, float> heat_;
+  bool is_forecast_ = false;
+  Duration work_{};
   VisitCounter forwarded_;
   Duration busy_{};
   Duration guest_time_{};
   uint32_t first_job_ = 0;
   std::string view_;  // The view of `first_job_`.
   uint64_t later_turns_ = 0;
+  bool has_idle_heat_ = false;  // The farm's heat has come, and no turn since.
+  // The served regions that are yet to be read ahead, the most visited last.
+  std::vector<uint32_t> unread_;
+  bool is_reading_ = false;
+  bool has_new_assigned_ = false;
   bool changed_ = false;  // Whether there are changes to publish.
   Instant last_told_;
   Instant first_job_since_;

@@ -18,6 +18,13 @@ void Replicators::review() {
     return memory_.find(entry.first) != entry.second.scene();
   });
   for (const auto& entry : assignments_) find(entry.first);
+  std::erase_if(early_heat_, [&](const auto& entry) {
+    Replicator* replicator = find(entry.first);
+    if (replicator != nullptr) replicator->apply(entry.second);
+    return replicator != nullptr;
+  });
+  if (context_.cluster.is_tracing()) return;
+  for (auto& entry : replicators_) entry.second.review_soon();
 }
 
 void Replicators::trim() {
@@ -36,6 +43,11 @@ Replicator* Replicators::find(const std::string& scene) {
 void Replicators::apply(const pb::ReplicaAssignments& plan) {
   if (Replicator* replicator = find(plan.scene())) replicator->apply(plan);
   assignments_[plan.scene()] = plan;
+}
+
+void Replicators::apply(const pb::SceneHeat& heat) {
+  if (Replicator* replicator = find(heat.scene())) return replicator->apply(heat.heat());
+  early_heat_ = {{heat.scene(), heat.heat()}};
 }
 
 void Replicators::describe(pb::Heartbeat& heartbeat, double congestion) {

@@ -18,6 +18,7 @@ class Replicators {
   Replicator* find(const std::string& scene);
 
   void apply(const pb::ReplicaAssignments& plan);
+  void apply(const pb::SceneHeat& heat);
   void forget_scene(const std::string& scene) { assignments_.erase(scene); }
   void describe(pb::Heartbeat& heartbeat, double congestion);
 
@@ -32,6 +33,7 @@ class Replicators {
   std::map<std::string, Replicator> replicators_;
   std::map<std::string, pb::ReplicaAssignments>
       assignments_;  // Kept, since a scene may load later.
+  std::map<std::string, pb::Heat> early_heat_;  // The latest that came before its scene was loaded.
 };
 
 }  // namespace ferry

@@ -17,9 +17,9 @@ void PlannedScenes::apply(const pb::ServerChanges& changes) {
   if (found == scenes_.end()) return;
   Scene& scene = found->second;
   apply_server_changes(changes, scene.table);
-  ServerTable servers;
-  if (changes.is_traced()) servers = scene.table;
-  if (servers != *scene.servers) scene.servers = std::make_shared<ServerTable>(std::move(servers));
+  if (scene.table != *scene.last_servers)
+    scene.last_servers = std::make_shared<ServerTable>(scene.table);
+  scene.servers = changes.is_traced() ? scene.last_servers : std::make_shared<ServerTable>();
 }
 
 std::vector<std::string> PlannedScenes::apply(const pb::Catalog& catalog) {
@@ -41,6 +41,12 @@ std::shared_ptr<const ServerTable> PlannedScenes::servers(const SceneIndex& inde
   const Scene* scene = find(index.id().hex());
   if (scene == nullptr || scene->servers->size() != index.regions().size()) return nullptr;
   return scene->servers;
+}
+
+std::shared_ptr<const ServerTable> PlannedScenes::last_servers(const SceneIndex& index) const {
+  const Scene* scene = find(index.id().hex());
+  if (scene == nullptr || scene->last_servers->size() != index.regions().size()) return nullptr;
+  return scene->last_servers;
 }
 
 }  // namespace ferry

@@ -11,8 +11,9 @@ class PlannedScenes {
   struct Scene {
     pb::BlobRef index;
     ServerTable table;  // Kept between plans, because the leader sends only changes.
-    // A snapshot of `table` while the scene is being traced, and otherwise empty.
-    std::shared_ptr<const ServerTable> servers = std::make_shared<ServerTable>();
+    std::shared_ptr<const ServerTable> last_servers = std::make_shared<ServerTable>();  // A snapshot.
+    // The same while the scene is being traced, and otherwise empty.
+    std::shared_ptr<const ServerTable> servers = last_servers;
     uint64_t replica_bytes = 0;  // The most that this worker's replicas of it may take.
     bool is_too_large = false;   // To be loaded here.
   };
@@ -26,6 +27,8 @@ class PlannedScenes {
   const Scene* find(const std::string& id) const;
   // Returns null unless the scene is being traced.
   std::shared_ptr<const ServerTable> servers(const SceneIndex& index) const;
+  // Also for a scene that is not being traced, whose table may be out of date.
+  std::shared_ptr<const ServerTable> last_servers(const SceneIndex& index) const;
 
  private:
   std::map<std::string, Scene> scenes_;

@@ -1,6 +1,7 @@
 #include "worker/scene/scene_memory.h"
 
 #include <algorithm>
+#include "base/knob.h"
 
 namespace ferry {
 namespace {
@@ -11,8 +12,16 @@ constexpr uint64_t kSpareShare = 8;
 // by a byte for every eight bytes read again, down to an eighth of itself.
 constexpr uint64_t kRereadBytesPerReplicaByte = 8;
 
-uint64_t page_bytes(const MemoryBudget& budget, uint64_t spare) {
-  return budget.pages + spare / 4 * 3;
+uint64_t page_bytes(uint64_t own_share, uint64_t spare) { return own_share + spare / 4 * 3; }
+
+// About what all of a scene's pages take. Each level of a texture has at least a slot.
+uint64_t bytes_of_all_pages(const SceneIndex& index) {
+  uint64_t bytes = 2 * index.texture_bytes();
+  for (const auto& record : index.assets()) {
+    if (record.asset.kind == AssetKind::kTexture)
+      bytes += uint64_t{record.asset.shape.level_count()} * kMaxPageBytes;
+  }
+  return bytes;
 }
 
 // The memory that a scene takes with none of its served regions loaded.
@@ -25,9 +34,9 @@ uint64_t fixed_bytes(const LoadedScene& scene) {
 SceneMemory::SceneMemory(const BlobSource& blobs, const MemoryBudget& budget)
     : blobs_(blobs),
       budget_(budget),
-      pages_(page_bytes(budget, budget.scene)),
+      pages_(page_bytes(budget.pages, budget.scene)),
       regions_(std::make_shared<RegionPool>(
-          0, [this](uint64_t spare) { pages_.shrink_to(page_bytes(budget_, spare)); })) {
+          0, [this](uint64_t spare) { pages_.shrink_to(page_bytes(page_share_, spare)); })) {
   pages_.shrink_to(0);
 }
 
@@ -37,7 +46,8 @@ std::shared_ptr<LoadedScene> SceneMemory::load(std::shared_ptr<const SceneIndex>
 
 void SceneMemory::add(std::shared_ptr<LoadedScene> scene) {
   const std::string id = scene->index->id().hex();
-  scenes_[id] = {std::move(scene), divisions_, pages_.arrivals()};
+  const uint64_t all_pages = bytes_of_all_pages(*scene->index);
+  scenes_[id] = {std::move(scene), all_pages, divisions_, pages_.arrivals()};
 }
 
 std::shared_ptr<LoadedScene> SceneMemory::find(const std::string& scene) const {
@@ -60,7 +70,17 @@ void SceneMemory::divide(Demand demand) {
   budget_regions();
 }
 
+// A scene that is yet to be loaded may need the whole share, which must be free by then.
+uint64_t SceneMemory::needed_by_pages() const {
+  const auto is_loaded = [&](const std::string& id) { return scenes_.contains(id); };
+  if (!std::ranges::all_of(demand_.scenes, is_loaded) || !KNOB(LEND, 1)) return budget_.pages;
+  uint64_t bytes = 0;
+  for (const auto& [id, entry] : scenes_) bytes += entry.all_pages;
+  return min(bytes, budget_.pages);
+}
+
 void SceneMemory::budget_regions() {
+  page_share_ = needed_by_pages();
   uint64_t taken = 0;
   for (const auto& [id, entry] : scenes_)
     taken += is_idle(id) ? fixed_bytes(*entry.scene) : entry.scene->replica_bytes;
@@ -100,9 +120,27 @@ ReplicaSize SceneMemory::room_for_replicas(const LoadedScene& scene) const {
   return {own_part(most), own_part(most) + scene.served_bytes};
 }
 
+uint64_t SceneMemory::room() const {
+  const uint64_t all = budget_.scene + budget_.pages - needed_by_pages();
+  return all - min(all, demand_.bytes);
+}
+
+bool SceneMemory::is_half_empty() const {
+  uint64_t used = regions_->bytes() + pages_.resident_bytes() - min(pages_.resident_bytes(), page_share_.load());
+  for (const auto& [id, entry] : scenes_) used += fixed_bytes(*entry.scene);
+  return used + demand_.bytes <= budget_.scene / 2;
+}
+
+uint64_t SceneMemory::room_to_read_ahead() const {
+  uint64_t for_pages = 0;
+  for (const auto& [id, entry] : scenes_) for_pages += entry.all_pages;
+  for_pages = min(for_pages - min(for_pages, budget_.pages), room() / 2);
+  return regions_->spare() - min(regions_->spare(), for_pages);
+}
+
 uint64_t SceneMemory::room_to_reserve() const {
-  const uint64_t taken = budget_.scene / 8;  // So that some regions can still be traced.
-  return room() - min(room(), taken);
+  // An eighth is kept, so that some regions can still be traced.
+  return budget_.scene - min(budget_.scene, demand_.bytes + budget_.scene / 8);
 }
 
 bool SceneMemory::drop(const std::string& scene) {

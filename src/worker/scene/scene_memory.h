@@ -12,7 +12,8 @@ namespace ferry {
 // Divides one memory budget among all of a worker's scenes. Indices and frames are paid for first.
 // Replicas may take most of what the served regions do not need, and the regions of all scenes
 // share the rest. Kept hits borrow up to half of what scenes do not need. Texture pages have a
-// share of their own, and borrow most of what is still unused.
+// share of their own, and borrow most of what is still unused. Scenes with few textures or none have
+// the rest of that share for their regions and replicas.
 //
 // A scene is idle when no job is tracing it, and busy otherwise. An idle scene stays loaded for its
 // next job until its regions have been evicted, or the page cache has turned over without it. So it
@@ -49,8 +50,13 @@ class SceneMemory {
   // or not those are in memory yet. An idle scene gets only what the busy scenes do not use.
   ReplicaSize room_for_replicas(const LoadedScene& scene) const;
 
-  // What the demand leaves of the budget.
-  uint64_t room() const { return budget_.scene - min(budget_.scene, demand_.bytes); }
+  // What the demand leaves of the budget, with what the scenes cannot use of the pages' share.
+  uint64_t room() const;
+  // Whether a scene that no job needs yet can be loaded, at little cost to those that are there.
+  bool is_half_empty() const;
+  // How much may be read of served regions that no ray has needed. They displace nothing, and
+  // leave pages up to half of the room to borrow.
+  uint64_t room_to_read_ahead() const;
   // How much the demand could rise, at the cost of regions, replicas, pages and idle scenes.
   uint64_t room_to_reserve() const;
 
@@ -65,6 +71,7 @@ class SceneMemory {
  private:
   struct Entry {
     std::shared_ptr<LoadedScene> scene;
+    uint64_t all_pages = 0;  // The bytes that they would take.
     // The values of `divisions_` and of the page cache's arrivals when the scene was last busy.
     uint64_t divisions = 0;
     uint64_t page_arrivals = 0;
@@ -77,11 +84,13 @@ class SceneMemory {
     uint64_t replicas = 0;
   };
 
+  uint64_t needed_by_pages() const;
   Use use_of(bool idle) const;
   bool is_idle(const std::string& scene) const { return !demand_.scenes.contains(scene); }
 
   const BlobSource& blobs_;
   const MemoryBudget budget_;
+  std::atomic<uint64_t> page_share_ = budget_.pages;  // As of the last `budget_regions`.
   PageCache pages_;
   const std::shared_ptr<RegionPool> regions_;
   std::map<std::string, Entry> scenes_;

@@ -31,6 +31,7 @@ class PageServer {
   struct Call {
     uint64_t key = 0;  // A hash of the request.
     std::vector<PageName> names;
+    std::vector<uint32_t> quads;  // As in the request.
     Endpoint::Respond respond;
     std::string pages;
     // Cache misses, and their offsets in `pages`.
@@ -42,6 +43,7 @@ class PageServer {
     std::string malformed;
 
     std::span<uint8_t> room_for(const PageName& name, size_t place);
+    bool wants_whole(const PageName& name) const;
   };
 
   static void read_lacking(const BlobStore& blobs, std::vector<Call>& calls);
@@ -62,6 +64,7 @@ class PageServer {
   PartialTextures* partial_ = nullptr;
   PageFetcher& fetcher_;
   Instant allowance_spent_until_;
+  uint64_t fetched_bytes_ = 0;  // The fetcher's count, when it was last added to the allowance.
   Instant last_declined_;
   std::deque<Call> waiting_;
   std::unordered_map<uint64_t, Call*> waiting_by_key_;

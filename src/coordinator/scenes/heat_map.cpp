@@ -1,0 +1,65 @@
+#include "coordinator/scenes/heat_map.h"
+
+#include <algorithm>
+
+#include "base/knob.h"
+#include "protocol/replica_price.h"
+
+namespace ferry {
+namespace {
+
+// More than a worker can copy in a minute.
+constexpr size_t kMostHotRegions = 2048;
+// By then every worker has reported, and the next job of a chain would have come.
+constexpr Duration kQuietTime = 500ms;
+
+}  // namespace
+
+void HeatMap::hear(const pb::Traffic& traffic, Instant now) {
+  const pb::Heat& heat = traffic.heat();
+  if (heat.regions().empty()) return;
+  visits_.resize(regions_);
+  for (int i = 0; i < min(heat.regions_size(), heat.visits_size()); ++i) {
+    if (heat.regions(i) < regions_ && is_a_count(heat.visits(i)))
+      visits_[heat.regions(i)] += heat.visits(i);
+  }
+  work_ += Duration(min<uint64_t>(traffic.work_microseconds(), Duration(kHalfLifeOfVisits).count()));
+  has_forecast_ |= traffic.is_forecast();
+  has_news_ = true;
+  last_heard_ = now;
+}
+
+bool HeatMap::review(const Farm& farm, Instant now) {
+  if (work_ >= kHalfLifeOfVisits * static_cast<int>(farm.workers)) {
+    work_ = {};
+    for (float& visits : visits_) visits /= 2;
+  }
+  if (farm.is_idle && has_news_ && now - last_heard_ >= kQuietTime) {
+    has_news_ = false;
+    publish(farm.workers, farm.price * kIdlePrice);
+  } else if (has_forecast_ && now - last_published_ >= heartbeat_spacing(farm.workers)) {
+    publish(farm.workers, farm.price / 4);
+  } else {
+    return false;
+  }
+  has_forecast_ = false;
+  last_published_ = now;
+  return true;
+}
+
+void HeatMap::publish(size_t workers, double least) {
+  const auto mean = [&](uint32_t region) { return visits_[region] / static_cast<float>(workers); };
+  std::vector<uint32_t> hottest;
+  for (uint32_t region = 0; region < visits_.size(); ++region) {
+    if (mean(region) >= least) hottest.push_back(region);
+  }
+  std::ranges::stable_sort(hottest, std::greater(), mean);
+  hottest.resize(min(hottest.size(), kMostHotRegions));
+  plan_.Clear();
+  for (const uint32_t region : hottest) {
+    plan_.add_regions(region);
+    plan_.add_visits(mean(region));
+  }
+}
+
+}  // namespace ferry
