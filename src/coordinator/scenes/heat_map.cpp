@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "protocol/replica_price.h"
 
 namespace ferry {
@@ -12,6 +11,7 @@ namespace {
 constexpr size_t kMostHotRegions = 2048;
 // By then every worker has reported, and the next job of a chain would have come.
 constexpr Duration kQuietTime = 500ms;
+constexpr float kFewestVisits = 0.01F;
 
 }  // namespace
 
@@ -32,8 +32,13 @@ void HeatMap::hear(const pb::Traffic& traffic, Instant now) {
 bool HeatMap::review(const Farm& farm, Instant now) {
   if (work_ >= kHalfLifeOfVisits * static_cast<int>(farm.workers)) {
     work_ = {};
-    for (float& visits : visits_) visits /= 2;
+    fade(0.5F);
   }
+  if (has_new_view_ && !visits_.empty()) {
+    const auto enough = static_cast<float>(farm.price * static_cast<double>(farm.workers) / 2);
+    if (const float most = std::ranges::max(visits_); most > enough) fade(enough / most);
+  }
+  has_new_view_ = false;
   if (farm.is_idle && has_news_ && now - last_heard_ >= kQuietTime) {
     has_news_ = false;
     publish(farm.workers, farm.price * kIdlePrice);
@@ -45,6 +50,10 @@ bool HeatMap::review(const Farm& farm, Instant now) {
   has_forecast_ = false;
   last_published_ = now;
   return true;
+}
+
+void HeatMap::fade(float factor) {
+  for (float& visits : visits_) visits = visits < kFewestVisits ? 0 : visits * factor;
 }
 
 void HeatMap::publish(size_t workers, double least) {

@@ -22,16 +22,21 @@ class HeatMap {
   HeatMap(size_t regions, pb::Heat plan) : regions_(regions), plan_(std::move(plan)) {}
 
   void hear(const pb::Traffic& traffic, Instant now);
+  // The visits so far are scaled down until none would pay for a replica, so that they displace
+  // nothing that the new view needs.
+  void change_view() { has_new_view_ = true; }
   // Returns whether the plan has changed.
   bool review(const Farm& farm, Instant now);
   const pb::Heat& plan() const { return plan_; }
 
  private:
+  void fade(float factor);
   void publish(size_t workers, double least);
 
   const size_t regions_;
   std::vector<float> visits_;  // Empty until the scene has been traced.
   Duration work_{};            // Of all the workers, since the visits last faded.
+  bool has_new_view_ = false;
   bool has_forecast_ = false;  // This and the next are of what has not been published.
   bool has_news_ = false;
   Instant last_heard_;

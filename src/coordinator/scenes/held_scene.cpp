@@ -322,6 +322,13 @@ void HeldScene::set_traced(bool traced) {
   servers_revision_ = context_.plan.stamp_urgent();
 }
 
+void HeldScene::set_view(const std::string& view) {
+  if (view == view_) return;
+  view_ = view;
+  balancer_.change_view();
+  heat_.change_view();
+}
+
 void HeldScene::hold_blobs(const SceneIndex& index) {
   record_.set_blobs(index.regions().size() + index.assets().size());
   if (footprint_) return;

@@ -56,7 +56,7 @@ class HeldScene {
   // Tells the workers which regions are hot, if that is due. `is_expected` is as in pb::SceneHeat.
   void review_heat(bool is_farm_idle, bool is_expected);
   // Sets the view of the scene's first job in the lineup.
-  void set_view(const std::string& view) { balancer_.set_view(view); }
+  void set_view(const std::string& view);
   // Until this is called the scene's blobs cannot be told from garbage, so only shots are
   // collected.
   void hold_blobs(const SceneIndex& index);
@@ -200,6 +200,7 @@ class HeldScene {
   uint64_t assignments_revision_ = 0;  // Zero until there is a plan.
   bool has_ready_assignee_ = false;
   HeatMap heat_;
+  std::string view_;
   uint64_t heat_revision_ = 0;
   std::optional<Instant> heat_saved_at_;
   bool is_expected_ = false;

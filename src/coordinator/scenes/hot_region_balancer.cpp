@@ -3,12 +3,10 @@
 #include <algorithm>
 #include <numeric>
 #include <set>
-#include "base/knob.h"
 
 namespace ferry {
 namespace {
 
-Instant last_real_deal;
 constexpr double kFading = 0.95;  // At each deal.
 constexpr double kFadingOfAView = 0.1;
 // Work stealing evens out any load up to this share of a worker's time, and assignees cost hops.
@@ -23,7 +21,7 @@ constexpr uint64_t kAssignedShare = 3;
 // A region is assigned once its rays would pay for a copy, and until they fall to an eighth of
 // that.
 double warm_rays(const HotRegionBalancer::Farm& farm) {
-  return static_cast<double>(farm.region_bytes) / farm.rent_bytes * KNOB(WARM, 1);
+  return static_cast<double>(farm.region_bytes) / farm.rent_bytes;
 }
 
 }  // namespace
@@ -34,7 +32,6 @@ void HotRegionBalancer::hear(WorkerNumber worker, const pb::Traffic& traffic) {
   }
   hosts_[worker].busy += static_cast<double>(traffic.busy_microseconds());
   hosts_[worker].guest_time += static_cast<double>(traffic.guest_microseconds());
-  if (traffic.is_forecast() && KNOB(PSI, 0) > 0) last_deal_ = std::min(last_deal_, last_real_deal + 200ms - traffic_period(max<size_t>(KNOB(AS, 0), hosts_.size())));
   heard_rays_ |= traffic.busy_microseconds() > 0;
   if (is_listening_) {
     for (const uint32_t region : traffic.assigned_at_hand()) adopt(worker, region);
@@ -68,17 +65,13 @@ void HotRegionBalancer::forget_worker(WorkerNumber worker) {
   unassign_if([&](uint32_t, WorkerNumber assignee) { return assignee == worker; });
 }
 
-void HotRegionBalancer::set_view(const std::string& view) {
-  if (view != view_) fade(kFadingOfAView);
-  view_ = view;
-}
+void HotRegionBalancer::change_view() { fade(kFadingOfAView); }
 
 bool HotRegionBalancer::review(const Farm& farm, Instant now) {
   unassign_if([&](uint32_t, WorkerNumber assignee) {
     return !std::ranges::binary_search(farm.candidates, assignee);
   });
-  const Duration period = traffic_period(max<size_t>(KNOB(AS, 0), farm.candidates.size()));
-  if (KNOB(ASSIGN, 1) == 0) return false;
+  const Duration period = traffic_period(farm.candidates.size());
   if (is_listening_) {
     if (now - last_deal_ < 2 * period) return false;
     is_listening_ = false;
@@ -86,7 +79,7 @@ bool HotRegionBalancer::review(const Farm& farm, Instant now) {
   }
   if (heard_rays_ && now - last_deal_ >= period) {
     heard_rays_ = false;
-    last_real_deal = last_deal_ = now;
+    last_deal_ = now;
     deal(farm);
   }
   if (!changed_) return false;
@@ -108,7 +101,7 @@ void HotRegionBalancer::deal(const Farm& farm) {
       [&](uint32_t region, WorkerNumber) { return forwarded_[region] < warm_rays(farm) / 8; });
   double busy = 0;
   for (const auto& entry : hosts_) busy += entry.second.busy;
-  const double all = max(std::accumulate(time_.begin(), time_.end(), 0.0), KNOB(BEAR, kBearable) * busy);
+  const double all = max(std::accumulate(time_.begin(), time_.end(), 0.0), kBearable * busy);
   const double fair = max(1.0, all / static_cast<double>(max<size_t>(farm.candidates.size(), 1)));
   Loads loads = weigh(farm);
   hand_back(farm, fair, loads);

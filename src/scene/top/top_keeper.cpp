@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "base/knob.h"
 #include "base/system/activity.h"
 
 namespace ferry {
@@ -72,7 +71,6 @@ void TopKeeper::update(std::span<const RegionVisits> visits, const Traffic& traf
   if (is_building_ || credit_ < price()) return;
   const ScopedActivity activity(Activity::kLoading);
   is_building_ = true;
-  memory *= KNOB(TOP, 1);
   std::vector<RegionVisits> candidates = hottest();
   const std::vector<RaySegment> rays = rays_;
   foresee_recent_visits();
@@ -122,7 +120,7 @@ void TopKeeper::foresee_recent_visits() {
 // The next top is taken to be as large as the last. A build also goes through the whole map.
 double TopKeeper::price() const {
   const size_t nodes = top_ ? top_->nodes().size() : 0;
-  return static_cast<double>(nodes) * kPriceOfNode * KNOB(TOPPRICE, 1) + static_cast<double>(visits_.size());
+  return static_cast<double>(nodes) * kPriceOfNode + static_cast<double>(visits_.size());
 }
 
 std::vector<RegionVisits> TopKeeper::hottest() const {

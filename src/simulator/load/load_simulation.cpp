@@ -2,9 +2,6 @@
 
 #include <algorithm>
 #include <sstream>
-#include <sys/wait.h>
-#include <unistd.h>
-#include "base/knob.h"
 
 #include "protocol/memory_budget.h"
 #include "shading/shot/shot_json.h"
@@ -63,7 +60,7 @@ class LoadSimulation {
       };
     }
     const double rent_bytes = kRentBytes / subject_.region_scale;
-    farm_.configure = [=](CoordinatorOptions& options) { options.replicas.rent_bytes = rent_bytes; options.pilot_width = KNOB(PILOTW, 240); options.pilots_small_frames = KNOB(PILOTW, 0) > 0; };
+    farm_.configure = [=](CoordinatorOptions& options) { options.replicas.rent_bytes = rent_bytes; };
     farm_.configure_worker = [=](WorkerOptions& options) { options.rent_bytes = rent_bytes; };
     if (load.ports) use_packets();
   }
@@ -72,37 +69,6 @@ class LoadSimulation {
     pass(8s);
     push_scene();
     farm_.network.modelled_size = subject_.modelled_size;
-    if (const char* file = std::getenv("X_VARIANTS")) {
-      std::FILE* lines = std::fopen(file, "r");
-      for (char line[400]; std::fgets(line, sizeof line, lines);) {
-        if (fork() != 0) continue;
-        std::istringstream words(line);
-        auto& load = const_cast<LoadScenario&>(load_);
-        load.rounds.clear();
-        std::string label;
-        for (std::string word; words >> word;) {
-          const size_t is = word.find('=');
-          label += " " + word;
-          if (is == word.npos) load.rounds.push_back(word);
-          else setenv(("X_" + word.substr(0, is)).c_str(), word.c_str() + is + 1, 1);
-        }
-        ++knob_generation;
-        next_seed_ = KNOB(SEED, 0);
-        load.samples = KNOB(SPP, load.samples);
-        std::string out = label + "\n";
-        for (const std::string& round : load.rounds) {
-          if (&round != &load.rounds.front()) pass(1ms * int(1000 * KNOB(PAUSE, 2)));
-          run_round(round, LoadScenario::Fault::kNone);
-          const FrameReport& r = reports_.back();
-          out += fmt::format("   {:14} {:6.2f} pilot {:.2f} prev {:5.2f} idle {:2.0f}% hops {:.2f} repl {:.2f} net {:.2f} drop {} ret {}k\n", r.view, r.seconds, r.pilot_seconds, r.preview_seconds, 100 * r.idle_share, r.hops_a_path, r.counters.replica_bytes() * 1e-9 * subject_.region_scale, r.network.bytes * 1e-9, r.network.dropped_packets, r.counters.returned_rays() / 1000);
-        }
-        fmt::print("{}", out);
-        std::fflush(stdout);
-        _exit(0);
-      }
-      while (wait(nullptr) > 0) {}
-      _exit(0);
-    }
     if (load_.department.artists > 0) {
       run_department();
       return reports_;

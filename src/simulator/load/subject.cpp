@@ -1,6 +1,5 @@
 #include "simulator/load/subject.h"
 
-#include "base/knob.h"
 #include "protocol/control.pb.h"
 #include "shading/shot/shot_json.h"
 #include "simulator/load/model_tracer.h"
@@ -55,13 +54,9 @@ class ChargedTracer final : public Tracer {
     TraceOutput output = real_.trace(bundles, routes, held);
     const uint64_t steps = meter().steps() - before;
     work_.cast_steps += steps;
-    double hops = 0;
-    output.runs.for_each_run([&](WorkerNumber, const Run& run) {
-      if (run.kind == RunKind::kRays) hops += RayRecord::measure(run.records, run.records.size()).rays;
-    });
     process_.spend(Duration(static_cast<int64_t>(
-        kTurnMicroseconds + KNOB(COST, 1) * (static_cast<double>(output.rays) * kRayMicroseconds +
-        static_cast<double>(steps) * kCastStepMicroseconds) + hops * (KNOB(COST, 1) > 1 ? 1.7 : 0))));
+        kTurnMicroseconds + static_cast<double>(output.rays) * kRayMicroseconds +
+        static_cast<double>(steps) * kCastStepMicroseconds)));
     return output;
   }
 

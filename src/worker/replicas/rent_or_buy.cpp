@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include "base/knob.h"
 
 namespace ferry {
 namespace {
@@ -65,11 +64,14 @@ void RentOrBuy::fade(float factor) {
 }
 
 void RentOrBuy::review(ReplicaSize limit) {
-  is_full_ =
-      !(replica_cache_.size() + ReplicaSize{limit.copied / 4, limit.resident / 4}).fits(limit);
+  ReplicaSize warm = replica_cache_.size();
+  for (const auto& entry : replica_cache_.replicas()) {
+    if (is_cold(entry.first)) warm = warm - replica_cache_.bare_size_of(entry.first);
+  }
+  is_full_ = !(warm + ReplicaSize{limit.copied / 4, limit.resident / 4}).fits(limit);
   candidates_.clear();
   for (uint32_t region = 0; region < visits_.size(); ++region) {
-    if (!has_paid(region, is_idle_ ? KNOB(IDLE, kIdlePrice) : 1) || replica_cache_.is_served(region)) continue;
+    if (!has_paid(region, is_idle_ ? kIdlePrice : 1) || replica_cache_.is_served(region)) continue;
     if (!replica_cache_.replicas().contains(region) && replica_cache_.size_of(region).fits(limit))
       candidates_.push_back(region);
   }
@@ -88,7 +90,7 @@ std::optional<RentOrBuy::Purchase> RentOrBuy::next(
     place = candidates_.erase(place);
     const ReplicaSize total = replica_cache_.size() + replica_cache_.size_of(region);
     if (!has_paid(region, 1)) {
-      if (is_idle_ && total.fits({static_cast<uint64_t>(limit.copied * KNOB(HALF, 0.5)), limit.resident})) return Purchase{region};
+      if (is_idle_ && total.fits({limit.copied / 2, limit.resident})) return Purchase{region};
       continue;
     }
     if (total.fits(limit)) return Purchase{region};

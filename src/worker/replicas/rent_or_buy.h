@@ -6,7 +6,7 @@
 
 namespace ferry {
 
-// Chooses a worker's replicas from its own rays alone, as in the ski rental problem: to forward a
+// Chooses a worker's replicas by the visits of rays, as in the ski rental problem: to forward a
 // ray is to rent its region, and to copy the region is to buy it.
 //
 // A region is bought once its recent visits would have paid for the copy, and for twice the visits
@@ -44,7 +44,7 @@ class RentOrBuy {
   std::optional<Purchase> next(
       ReplicaSize limit,
       const std::function<bool(uint32_t region)>& can_fetch = [](uint32_t) { return true; });
-  // Whether three quarters of the room were in use at the last review.
+  // Whether three quarters of the room held replicas that were not cold, at the last review.
   bool is_full() const { return is_full_; }
 
   // Returns the replicas that have arrived, those with the fewest visits per byte first.

@@ -1,6 +1,5 @@
 #include "worker/replicas/replicator.h"
 
-#include "base/knob.h"
 #include "protocol/stages.h"
 #include "protocol/view.h"
 
@@ -20,6 +19,11 @@ constexpr Duration kPreviewSilence = 300ms;
 constexpr Duration kLongestPreview = 4s;
 // Only one in this many turns of the later jobs is counted.
 constexpr uint64_t kLaterTurnsForOne = 8;
+// An early stage's visits count for this share of those that it foretells of its frame. The rest is
+// doubt: a region that only some tiles see is of no use to most workers.
+constexpr float kForeseenShare = 0.25F;
+// A job that comes finds little in its way on the ports.
+constexpr size_t kIdleFetches = 2;
 
 }  // namespace
 
@@ -43,18 +47,8 @@ void Replicator::note(const Turn& turn) {
   const auto is_here = [&](uint32_t region) {
     return turn.routes.workers[region] == context_.cluster.number;
   };
-  const bool is_early = job_number(job.id) != owner_of(job_number(job.id)) && KNOB(PHI, 0) > 0;
-  const Shot& shot = job.frame->shot;
-  const float weight = is_early ? KNOB(PHI, 0) * static_cast<float>(job.frame_paths) / static_cast<float>(shot.window().area() * shot.samples) : 1;
-  for (const auto& [region, count] : visits) {
-    if (!is_here(region)) continue;
-    traced_[region] += count;
-    heat_[region] += weight * static_cast<float>(count);
-  }
-  is_forecast_ |= is_early;
-  work_ += time / context_.options.threads;
-  has_idle_heat_ = false;
-  const float own = KNOB(VISIT, 1) * (is_first_pass ? max<float>(1, KNOB(OWN, 0) * shot.samples) : 1) * (1 - KNOB(NOGUEST, 0) * guest_share);
+  for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
+  note_heat(turn);
   if (is_first) put_first(job);
   if (is_first && is_first_pass) {
     previewing_until_ =
@@ -64,19 +58,35 @@ void Replicator::note(const Turn& turn) {
   // Until the cache is full, the jobs do not compete for it.
   if (has_weight || !policy_.is_full()) {
     policy_.note_work(time / context_.options.threads);
-    for (const auto& [region, count] : visits) policy_.note_visits(region, own * count);
+    for (const auto& [region, count] : visits) policy_.note_visits(region, static_cast<float>(count));
     // A home whose rays are all deferred makes no visits, and has only its retries to learn from.
-    for (const auto& [region, count] : retries) policy_.note_visits(region, KNOB(RETRY, 1) * count);
+    for (const auto& [region, count] : retries) policy_.note_visits(region, static_cast<float>(count));
     review_soon();
   }
   if (!has_weight) return;
-  const double ahead = is_first && job_number(job.id) != owner_of(job_number(job.id)) ? max(1.0, KNOB(PSI, 0) * static_cast<double>(job.frame_paths) / static_cast<double>(shot.window().area() * shot.samples)) : 1;
-  is_forecast_ |= ahead > 1;
-  busy_ += std::chrono::duration_cast<Duration>(time * ahead);
-  guest_time_ += std::chrono::duration_cast<Duration>(time * guest_share * ahead);
+  busy_ += time;
+  guest_time_ += std::chrono::duration_cast<Duration>(time * guest_share);
   for (const auto& [region, count] : visits) {
-    if (!is_here(region)) forwarded_.count(region, static_cast<uint32_t>(count * ahead));
+    if (!is_here(region)) forwarded_.count(region, count);
   }
+}
+
+// A ray that is sent on counts only where it is traced, so the farm's sum does not depend on routes.
+void Replicator::note_heat(const Turn& turn) {
+  const uint32_t stage = job_number(turn.job.id);
+  float weight = 1;
+  if (stage != owner_of(stage) && (turn.is_first_job || !policy_.is_full())) {
+    const Shot& shot = turn.job.frame->shot;
+    const uint64_t paths = uint64_t{shot.window().area()} * shot.samples;
+    weight = kForeseenShare * static_cast<float>(turn.job.frame_paths) / static_cast<float>(paths);
+    is_forecast_ = true;
+  }
+  for (const auto& [region, count] : turn.visits) {
+    if (turn.routes.workers[region] == context_.cluster.number)
+      heat_[region] += weight * static_cast<float>(count);
+  }
+  work_ += turn.time / context_.options.threads;
+  has_idle_heat_ = false;
 }
 
 ReplicaSize Replicator::room() const {
@@ -105,14 +115,12 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
   const WorkerNumber self = context_.cluster.number;
   RouteOverrides route_overrides;
   assigned_.clear();
-  bool lacks_ready = false;
   for (int next = 0; next < plan.regions_size();) {
     const uint32_t region = plan.regions(next);
     std::vector<WorkerNumber> ready;
     bool is_assignee = false;
     for (; next < plan.regions_size() && plan.regions(next) == region; ++next) {
       is_assignee |= plan.assignees(next) == self;
-      lacks_ready |= plan.assignees(next) == self && !plan.ready(next) && region < index_.regions().size() && replica_cache_.is_at_hand(region);
       if (plan.ready(next)) ready.push_back(static_cast<WorkerNumber>(plan.assignees(next)));
     }
     if (region >= index_.regions().size()) continue;
@@ -123,7 +131,6 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
     }
   }
   policy_.set_assigned(assigned_);
-  has_new_assigned_ |= KNOB(READY, 0) && !assigned_.empty() && lacks_ready;
   if (route_overrides != route_overrides_) changed_ = true;
   route_overrides_ = std::move(route_overrides);
   review_soon();
@@ -133,19 +140,18 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
 void Replicator::apply(const pb::Heat& heat) {
   for (int i = 0; i < min(heat.regions_size(), heat.visits_size()); ++i) {
     if (heat.regions(i) < index_.regions().size() && is_a_count(heat.visits(i)))
-      policy_.note_heat(heat.regions(i), heat.visits(i) * KNOB(HEAT, 1));
+      policy_.note_heat(heat.regions(i), heat.visits(i));
   }
-  has_idle_heat_ = !context_.cluster.is_tracing() && KNOB(FILL, 1);
+  has_idle_heat_ = !context_.cluster.is_tracing();
   review_soon();
 }
 
 void Replicator::describe(pb::Heartbeat& heartbeat, double congestion) {
   const Instant now = context_.runtime.now();
   const bool is_traced = planned_.servers(index_) != nullptr;
-  const bool is_due = now - last_told_ >= traffic_period(max<size_t>(KNOB(AS, 0), context_.cluster.live_workers.size()));
-  if (room().copied == 0 || (is_traced ? !is_due && !is_forecast_ && !has_new_assigned_ : heat_.empty())) return;
+  const bool is_due = now - last_told_ >= traffic_period(context_.cluster.live_workers.size());
+  if (room().copied == 0 || (is_traced ? !is_due && !is_forecast_ : heat_.empty())) return;
   last_told_ = now;
-  has_new_assigned_ = false;
   pb::Traffic& traffic = *heartbeat.add_traffic();
   traffic.set_scene(index_.id().hex());
   traffic.set_busy_microseconds(std::exchange(busy_, {}).count());
@@ -199,7 +205,7 @@ void Replicator::review() {
     policy_.set_idle(is_idle());
     policy_.review(room());
     buy();
-    if (is_idle() && KNOB(AHEAD, 1)) unread_ = policy_.served_by_visits();
+    if (is_idle()) unread_ = policy_.served_by_visits();
     read_ahead();
   }
   publish();
@@ -278,9 +284,8 @@ bool Replicator::may_fetch_more() const {
     bytes += min(index_.regions()[region].bytes, kBlobChunkBytes);
     timely += size_t{now - fetch.since < kOverdue};
   }
-  if (is_idle()) return fetches_.size() < KNOB(IDLEF, 2);
-  if (KNOB(FETCHES, 0) > 0) return timely < KNOB(FETCHES, 0) && fetches_.size() < KNOB(MOSTF, 16);
-  if (KNOB(RESTRAIN, 1) && now < previewing_until_ && timely >= kFetchesDuringAPreview) return false;
+  if (is_idle()) return fetches_.size() < kIdleFetches;
+  if (now < previewing_until_ && timely >= kFetchesDuringAPreview) return false;
   return fetches_.size() < kLeastFetches ||
          (fetches_.size() < kMostFetches && bytes < context_.budget.sending);
 }
@@ -316,7 +321,6 @@ void Replicator::finish(uint32_t region, FetchedReplica fetched) {
     stats_.counters(first_job_).replica_bytes += fetched.bytes_from_peers;
   if (fetched.region && !replica_cache_.is_served(region)) {
     replica_cache_.fill(region, std::move(fetched.region));
-    has_new_assigned_ |= KNOB(READY, 0) && std::ranges::count(assigned_, region) > 0;
     changed_ = true;
   } else {
     drop(region);

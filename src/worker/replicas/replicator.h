@@ -15,6 +15,10 @@ namespace ferry {
 // (coordinator/scenes/hot_region_balancer.h). Replicas only save time: they are not durable copies,
 // and if one cannot be fetched, rays go to the region's server. Each loaded scene has a Replicator.
 //
+// The whole farm's visits count too (coordinator/scenes/heat_map.h), so a region may be copied before
+// any of this worker's rays has needed it. While the farm is idle, the Replicator also copies
+// regions that would not pay in mid-frame, and reads the served regions from the disk.
+//
 // Replicas are chosen mainly for the scene's first job in the lineup. Later jobs run when the first
 // is blocked on a congested server. If their rays counted in full, they would take over the cache
 // just then, and would hide the congestion from the leader.
@@ -59,6 +63,7 @@ class Replicator {
 
   ReplicaSize room() const;
   bool is_idle() const { return has_idle_heat_ && !context_.cluster.is_tracing(); }
+  void note_heat(const Turn& turn);
   void put_first(const LoadedJob& job);
   void review();
   uint64_t served_bytes_in_use() const;
@@ -97,7 +102,6 @@ class Replicator {
   // The served regions that are yet to be read ahead, the most visited last.
   std::vector<uint32_t> unread_;
   bool is_reading_ = false;
-  bool has_new_assigned_ = false;
   bool changed_ = false;  // Whether there are changes to publish.
   Instant last_told_;
   Instant first_job_since_;

@@ -1,7 +1,6 @@
 #include "worker/scene/scene_memory.h"
 
 #include <algorithm>
-#include "base/knob.h"
 
 namespace ferry {
 namespace {
@@ -73,7 +72,7 @@ void SceneMemory::divide(Demand demand) {
 // A scene that is yet to be loaded may need the whole share, which must be free by then.
 uint64_t SceneMemory::needed_by_pages() const {
   const auto is_loaded = [&](const std::string& id) { return scenes_.contains(id); };
-  if (!std::ranges::all_of(demand_.scenes, is_loaded) || !KNOB(LEND, 1)) return budget_.pages;
+  if (!std::ranges::all_of(demand_.scenes, is_loaded)) return budget_.pages;
   uint64_t bytes = 0;
   for (const auto& [id, entry] : scenes_) bytes += entry.all_pages;
   return min(bytes, budget_.pages);

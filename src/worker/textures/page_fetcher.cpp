@@ -22,14 +22,11 @@ constexpr Duration kPauseAfterAFailure = 100ms;
 constexpr Duration kBusyTime = 10s;
 // The memory of a page that a peer waits for, with its share of that peer's call.
 constexpr size_t kBytesForAPeersPage = 512;
-constexpr size_t kBytesForALooseQuad = 112;
 
 PageName page_of(const LoadedJob& job, const TexelRead& read) {
   const Asset& texture = job.frame->scene->assets()[read.asset].asset;
   return {texture.blob, read.quad.page.offset, read.quad.page.bytes, texture.fingerprint};
 }
-
-QuadPlace quad_of(const TexelRead& read) { return QuadPlace::of(read.quad.first, read.quad.stride); }
 
 }  // namespace
 
@@ -39,8 +36,7 @@ PageFetcher::PageFetcher(const WorkerContext& context, JobStats& stats, const Jo
       stats_(stats),
       loader_(loader),
       cache_(cache),
-      handlers_(std::move(handlers)),
-      admission_(cache, context.budget.pages) {}
+      handlers_(std::move(handlers)) {}
 
 void PageFetcher::park(std::vector<ParkedHit> hits) {
   const ScopedActivity doing(Activity::kPaging);
@@ -77,18 +73,9 @@ void PageFetcher::place(ParkedHit hit) {
       read.texels = texels;
       continue;
     }
-    if (const auto loose = loose_.extract({page, quad_of(read)})) {
-      read.texels = loose.mapped();
-      continue;
-    }
     const auto [entry, is_new] = wanted_.try_emplace(page);
+    if (is_new) unasked_.push_back(entry->first);
     awaited = &entry->second;
-    if (is_new) {
-      unasked_.push_back(entry->first);
-      if (!admission_.admits(hit.ticket.job, page)) awaited->quad = quad_of(read);
-    } else if (awaited->quad != quad_of(read)) {
-      awaited->quad = {};
-    }
     awaited->job = hit.ticket.job;
     awaited->asset = read.asset;
     awaited->is_urgent |= hit.ticket.pass() == 0;
@@ -104,7 +91,6 @@ void PageFetcher::want_for_a_peer(const PageName& page, WorkerNumber server, boo
   if (is_new) unasked_.push_back(page);
   Wanted& wanted = entry->second;
   wanted.server = server;
-  wanted.quad = {};
   wanted.is_urgent |= is_urgent;
   wanted.peers.push_back(std::move(done));
   ++waiting_peers_;
@@ -216,13 +202,10 @@ void PageFetcher::call(const PageQueues::Call& call) {
     const Wanted& wanted = wanted_.at(name);
     is_urgent |= wanted.is_urgent;
     if (mode == pb::ReadPages::AS_PROXY) read.add_servers(server_of(wanted));
-    read.add_quads(mode == pb::ReadPages::AS_PROXY ? 0 : wanted.quad.bits);
-    if (source != context_.cluster.number) fetched_bytes_ += name.bytes;
   }
-  if (std::ranges::max(read.quads()) == 0) read.clear_quads();
   read.set_is_urgent(is_urgent);
   const auto asked = asked_.insert(
-      asked_.end(), {call, *address, wanted_.at(call.pages.front()).job, context_.runtime.now(), {read.quads().begin(), read.quads().end()}});
+      asked_.end(), {call, *address, wanted_.at(call.pages.front()).job, context_.runtime.now()});
   const Duration timeout = context_.cluster.stretched(kTimeout);
   // Only a proxy is given up for its silence, since there is still the server to ask.
   const auto is_still_wanted = [this, asked, timeout] {
@@ -243,15 +226,15 @@ void PageFetcher::hear(const Asked& asked, const pb::Response& response) {
   const PageQueues::Call& call = asked.call;
   if (call.source.first != context_.cluster.number && loader_.is_planned(asked.job))
     stats_.counters(asked.job).texture_bytes += response.data().size();
+  if (call.source.first != context_.cluster.number) fetched_bytes_ += response.data().size();
   // A source that has gone is not asked again, so its pages need no pause.
   if (response.error().empty() || context_.cluster.address_of(call.source.first) == nullptr)
-    return finish(asked, response);
-  context_.runtime.after(kPauseAfterAFailure, [this, asked, response] { finish(asked, response); });
+    return finish(call, response);
+  context_.runtime.after(kPauseAfterAFailure, [this, call, response] { finish(call, response); });
 }
 
-void PageFetcher::finish(const Asked& asked, const pb::Response& response) {
+void PageFetcher::finish(const PageQueues::Call& call, const pb::Response& response) {
   const ScopedActivity doing(Activity::kPaging);
-  const PageQueues::Call& call = asked.call;
   const bool is_declined =
       call.source.second == pb::ReadPages::MAY_DECLINE && !response.pages_left_out().empty();
   if (is_declined) declined_at_[call.source.first] = context_.runtime.now();
@@ -259,14 +242,13 @@ void PageFetcher::finish(const Asked& asked, const pb::Response& response) {
     take_back(call);
   } else {
     queues_.finish(call);
-    take_reply(asked, response);
+    take_reply(call, response);
   }
   ask_more();
   handlers_.on_change();
 }
 
-void PageFetcher::take_reply(const Asked& asked, const pb::Response& response) {
-  const PageQueues::Call& call = asked.call;
+void PageFetcher::take_reply(const PageQueues::Call& call, const pb::Response& response) {
   if (!response.error().empty())
     context_.runtime.warn("cannot get texture pages: {}", response.error());
   ByteView rest = bytes_of(response.data());
@@ -279,14 +261,10 @@ void PageFetcher::take_reply(const Asked& asked, const pb::Response& response) {
       fail(name);
       continue;
     }
-    const QuadPlace quad{asked.quads.empty() ? 0 : asked.quads[i]};
-    const size_t bytes = quad ? sizeof(Texels) : name.bytes;
-    const ByteView data = rest.first(min(bytes, rest.size()));
-    rest = rest.subspan(data.size());
-    if (data.size() == bytes && quad) {
-      accept(name, quad, ByteReader(data).get<Texels>());
-    } else if (data.size() == bytes && is_intact_page(data, name.fingerprint, name.offset)) {
-      accept(name, data);
+    const ByteView page = rest.first(min<size_t>(name.bytes, rest.size()));
+    rest = rest.subspan(page.size());
+    if (page.size() == name.bytes && is_intact_page(page, name.fingerprint, name.offset)) {
+      accept(name, page);
     } else {
       fail(name);
     }
@@ -317,26 +295,6 @@ void PageFetcher::accept(const PageName& name, ByteView page) {
     place(std::move(hit));
   }
   tell_peers(wanted);
-}
-
-// More of the page may have come to be wanted meanwhile, and it is then asked for again.
-void PageFetcher::accept(const PageName& name, QuadPlace quad, const Texels& texels) {
-  Wanted& wanted = wanted_.at(name);
-  if (wanted.quad != quad) return unasked_.push_back(name);
-  std::vector<ParkedHit> hits = std::move(wanted.hits);
-  wanted_.erase(name);
-  if (hits.empty()) {
-    // Those of hits that were dropped are never taken. To forget the others only costs a call.
-    if (loose_.size() * kBytesForALooseQuad > context_.budget.parked_rays()) loose_.clear();
-    loose_[{name, quad}] = texels;
-  }
-  for (ParkedHit& hit : hits) {
-    const LoadedJob* job = loader_.ready(hit.ticket.job);
-    for (TexelRead& read : hit.reads) {
-      if (job != nullptr && name == page_of(*job, read) && quad == quad_of(read)) read.texels = texels;
-    }
-    place(std::move(hit));
-  }
 }
 
 void PageFetcher::fail(const PageName& name) {

@@ -6,7 +6,6 @@
 #include "worker/inbox/bundle.h"
 #include "worker/jobs/job_loader.h"
 #include "worker/status/job_stats.h"
-#include "worker/textures/page_admission.h"
 #include "worker/textures/page_queues.h"
 #include "worker/textures/parked_hit.h"
 
@@ -17,8 +16,7 @@ namespace ferry {
 // through the proxies of page_proxies.h. A page is requested once however many hits want it, and a
 // hit waits only for its own pages. Every hit becomes ready or is reported lost, unless its job
 // stops. A source that is busy or silent only delays hits: they are lost only if their page has
-// been refused repeatedly for seconds. For a page that PageAdmission turns away, only the four texels
-// of the lookup are fetched.
+// been refused repeatedly for seconds.
 class PageFetcher {
  public:
   // Hits of one job that can now be shaded.
@@ -52,7 +50,7 @@ class PageFetcher {
   size_t waiting_memory() const { return memory_; }
   size_t waiting_memory(uint32_t job) const;
   size_t waiting_hits() const { return hits_; }
-  // Of all the pages that it has asked peers for, whole or not.
+  // Of all the pages that it has had from peers.
   uint64_t fetched_bytes() const { return fetched_bytes_; }
 
  private:
@@ -61,7 +59,6 @@ class PageFetcher {
     uint32_t asset = 0;  // The texture's number in that job's scene.
     WorkerNumber server = kNoWorker;  // As a peer has named it.
     bool is_urgent = false;
-    QuadPlace quad;  // Unless it is zero, no more of the page is wanted.
     int failures = 0;
     Instant first_failure;
     pb::ReadPages::Mode mode = pb::ReadPages::MAY_DECLINE;
@@ -74,7 +71,6 @@ class PageFetcher {
     Address address;
     uint32_t job = 0;
     Instant at;
-    std::vector<uint32_t> quads;  // As in its request.
   };
 
   void release(const ParkedHit& hit);
@@ -87,12 +83,11 @@ class PageFetcher {
   void take_back(const PageQueues::Call& call);
   void call(const PageQueues::Call& call);
   void hear(const Asked& asked, const pb::Response& response);
-  void finish(const Asked& asked, const pb::Response& response);
-  void take_reply(const Asked& asked, const pb::Response& response);
+  void finish(const PageQueues::Call& call, const pb::Response& response);
+  void take_reply(const PageQueues::Call& call, const pb::Response& response);
   void condemn(const PageName& name);
   void tell_peers(Wanted& wanted);
   void accept(const PageName& name, ByteView page);
-  void accept(const PageName& name, QuadPlace quad, const Texels& texels);
   void fail(const PageName& name);
   void give_up(const PageName& name);
 
@@ -103,15 +98,12 @@ class PageFetcher {
   Handlers handlers_;
   std::map<PageName, Wanted> wanted_;  // Each is in `unasked_`, in `queues_` or in a call.
   std::deque<PageName> unasked_;       // The pages whose source has not been chosen yet.
-  PageAdmission admission_;
-  // Quads that have come for hits which were waiting for something else.
-  std::map<std::pair<PageName, QuadPlace>, Texels> loose_;
-  uint64_t fetched_bytes_ = 0;
   PageQueues queues_;
   std::list<Asked> asked_;  // The calls that are out, the oldest first.
   std::deque<ParkedHit> ready_;
   std::map<WorkerNumber, Instant> declined_at_;  // When each server was last too busy.
   size_t waiting_peers_ = 0;
+  uint64_t fetched_bytes_ = 0;
   size_t hits_ = 0;
   size_t memory_ = 0;
   std::map<uint32_t, size_t> memory_by_job_;  // Only for those that have hits here.

@@ -2,7 +2,6 @@
 
 #include <set>
 
-#include "base/knob.h"
 #include "base/system/activity.h"
 #include "store/byte_stream.h"
 #include "worker/textures/page_queues.h"
@@ -15,7 +14,7 @@ constexpr size_t kMaxPagesRead = 256;
 constexpr Duration kGathering = 4ms;
 // A holder's allowance is one budget for sending in this time, and it may all be spent at once.
 constexpr Duration kAllowancePeriod = 4s;
-// It may also send so many pages for each that it has asked a peer for.
+// It may also send so many pages for each that it has fetched from a peer.
 constexpr uint64_t kSentForFetched = 2;
 
 std::vector<PageName> names_in(const pb::ReadPages& request) {
@@ -28,59 +27,21 @@ std::vector<PageName> names_in(const pb::ReadPages& request) {
   return names;
 }
 
-TexelQuad quad_in(const PageName& page, QuadPlace place) {
-  return {{page.offset, page.bytes}, place.first(), place.stride()};
-}
-
-std::vector<uint32_t> quads_in(const pb::ReadPages& request, std::span<const PageName> names) {
-  if (!request.quads().empty() && request.quads_size() != std::ssize(names))
-    throw BadInput("the pages and their quads differ in number");
-  for (int i = 0; i < request.quads_size(); ++i) {
-    const QuadPlace place{request.quads(i)};
-    if (place && quad_in(names[i], place).places().back() >= names[i].bytes / 4)
-      throw BadInput("a quad is outside its page");
-  }
-  return {request.quads().begin(), request.quads().end()};
-}
-
-// Cuts each page for which a quad is wanted down to its four texels.
-std::string cut_to_quads(const std::string& pages, std::span<const PageName> names,
-                         std::span<const uint32_t> quads) {
-  std::string data;
-  ByteReader reader(bytes_of(pages));
-  for (size_t i = 0; i < names.size(); ++i) {
-    const ByteView page = reader.take(names[i].bytes);
-    if (const QuadPlace place{quads[i]}) {
-      const Texels texels = quad_in(names[i], place).read(page);
-      data.append(text_of(bytes_of(std::span<const uint32_t>(texels))));
-    } else {
-      data.append(text_of(page));
-    }
-  }
-  return data;
-}
-
 }  // namespace
 
 std::span<uint8_t> PageServer::Call::room_for(const PageName& name, size_t place) {
   return {reinterpret_cast<uint8_t*>(&pages[place]), name.bytes};
 }
 
-bool PageServer::Call::wants_whole(const PageName& name) const {
-  return quads.empty() || quads[std::ranges::find(names, name) - names.begin()] == 0;
-}
-
 void PageServer::serve(const pb::ReadPages& request, Endpoint::Respond respond) {
   const ScopedActivity doing(Activity::kPaging);
   if (request.mode() == pb::ReadPages::AS_PROXY) return serve_as_proxy(request, std::move(respond));
-  const uint64_t key = hash_of(hash_text(request.names()), request.asker(), request.mode(),
-                               hash_bytes(bytes_of(std::span(request.quads().data(), request.quads_size()))));
+  const uint64_t key = hash_of(hash_text(request.names()), request.asker(), request.mode());
   if (const auto repeated = waiting_by_key_.find(key); repeated != waiting_by_key_.end()) {
     repeated->second->respond = std::move(respond);
     return;
   }
   Call call{.key = key, .names = names_in(request), .respond = std::move(respond)};
-  call.quads = quads_in(request, call.names);
   call.insists = request.mode() == pb::ReadPages::MUST_SERVE;
   if (!call.insists && request.asker() != context_.cluster.number && declines(call.names)) {
     pb::Response response;
@@ -125,14 +86,14 @@ bool PageServer::declines(std::span<const PageName> names) {
   if (context_.cluster.live_workers.size() < kLeastWorkersForProxies) return false;
   // A proxy with a cache like this one would lose a call's first pages before its last had come.
   if (context_.budget.pages < kMaxPagesInACall * kMaxPageBytes) return false;
-  if (KNOB(DECLINE, 1) == 0) return false;
   const Instant now = context_.runtime.now();
   const auto time_of = [&](uint64_t bytes) {
-    return kAllowancePeriod * static_cast<int64_t>(bytes) / static_cast<int64_t>(context_.budget.sending);
+    return kAllowancePeriod * static_cast<int64_t>(bytes) /
+           static_cast<int64_t>(context_.budget.sending);
   };
-  // If it sends little more than it fetches, its peers are as busy, and proxies would relieve nobody.
-  const uint64_t fetched = fetcher_.fetched_bytes() - std::exchange(fetched_bytes_, fetcher_.fetched_bytes());
-  if (KNOB(DECLINE, 1) == 1) allowance_spent_until_ = std::max(now, allowance_spent_until_ - time_of(kSentForFetched * min(fetched, context_.budget.sending)));
+  const uint64_t earned = min(fetcher_.fetched_bytes() - fetched_bytes_, context_.budget.sending);
+  fetched_bytes_ = fetcher_.fetched_bytes();
+  allowance_spent_until_ = std::max(allowance_spent_until_ - time_of(kSentForFetched * earned), now);
   if (allowance_spent_until_ - now > kAllowancePeriod) {
     if (now - last_declined_ > 1min)
       context_.runtime.info("many workers want its textures, so they pass them on to each other");
@@ -142,7 +103,7 @@ bool PageServer::declines(std::span<const PageName> names) {
   uint64_t bytes = 0;
   for (const PageName& name : names)
     bytes += cache_.contains(name.texture, name.offset) ? name.bytes : 0;
-  allowance_spent_until_ = std::max(allowance_spent_until_, now) + time_of(bytes);
+  allowance_spent_until_ += time_of(bytes);
   return false;
 }
 
@@ -189,10 +150,8 @@ void PageServer::fill_from_cache(Call& call) const {
   size_t place = 0;
   for (const PageName& name : call.names) {
     const std::span<uint8_t> page = call.room_for(name, place);
-    // The asker cannot check a quad.
-    const bool checks = call.insists || !call.quads.empty();
     if (!cache_.copy(name.texture, name.offset, page) ||
-        (checks && !is_intact_page(page, name.fingerprint, name.offset))) {
+        (call.insists && !is_intact_page(page, name.fingerprint, name.offset))) {
       call.lacking.emplace_back(name, place);
     }
     place += name.bytes;
@@ -237,7 +196,7 @@ void PageServer::start_reading() {
         const ScopedActivity answering(Activity::kPaging);
         for (Call& call : *calls) {
           for (const auto& [name, place] : call.lacking) {
-            if (call.error.empty() && call.wants_whole(name))
+            if (call.error.empty())
               cache_.insert(name.texture, name.offset, call.room_for(name, place));
           }
           answer(call);
@@ -288,10 +247,7 @@ void PageServer::read_partial(Call& call) const {
 
 void PageServer::answer(Call& call) {
   pb::Response response = error_response(call.error);
-  if (call.error.empty()) {
-    response.set_data(call.quads.empty() ? std::move(call.pages)
-                                         : cut_to_quads(call.pages, call.names, call.quads));
-  }
+  if (call.error.empty()) response.set_data(std::move(call.pages));
   response.set_malformed_page(call.malformed);
   call.respond(std::move(response));
 }

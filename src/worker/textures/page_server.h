@@ -18,7 +18,9 @@ namespace ferry {
 //
 // Once it has sent more than its allowance of pages that it had sent before, it declines calls, and
 // their askers turn to proxies (page_proxies.h). Those cost a page that nobody else wants two more
-// hops, so otherwise it declines none. It also answers the calls that reach this worker as a proxy.
+// hops, so otherwise it declines none. Its allowance grows with what it fetches itself, since
+// proxies relieve nobody if all are as busy.
+// It also answers the calls that reach this worker as a proxy.
 class PageServer {
  public:
   PageServer(const WorkerContext& context, PageCache& cache, PageFetcher& fetcher)
@@ -31,7 +33,6 @@ class PageServer {
   struct Call {
     uint64_t key = 0;  // A hash of the request.
     std::vector<PageName> names;
-    std::vector<uint32_t> quads;  // As in the request.
     Endpoint::Respond respond;
     std::string pages;
     // Cache misses, and their offsets in `pages`.
@@ -43,7 +44,6 @@ class PageServer {
     std::string malformed;
 
     std::span<uint8_t> room_for(const PageName& name, size_t place);
-    bool wants_whole(const PageName& name) const;
   };
 
   static void read_lacking(const BlobStore& blobs, std::vector<Call>& calls);

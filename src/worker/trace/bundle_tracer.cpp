@@ -1,6 +1,5 @@
 #include "worker/trace/bundle_tracer.h"
 
-#include "base/knob.h"
 #include "base/system/activity.h"
 #include "render/advance.h"
 
@@ -91,7 +90,7 @@ TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& r
   listed_here_.fill(0);
   held_ = held;
   parked_bytes_ = 0;
-  straggler_rent_ = straggler_rent(bundles) * KNOB(STRAG, 1);
+  straggler_rent_ = straggler_rent(bundles);
   const uint64_t evictions = regions_.evictions();
   try {
     caster_.set_top(scene_->regions.top());

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
 #include <set>
 
 #include "protocol/replica_price.h"
@@ -28,9 +29,9 @@ class RentOrBuyTest : public ::testing::Test {
   }
 
   uint32_t price(uint32_t region) const {
-    return static_cast<uint32_t>(divide_up(replica_cache_.size_of(region).copied, kRentBytes));
+    return static_cast<uint32_t>(std::ceil(static_cast<double>(replica_cache_.size_of(region).copied) / kRentBytes));
   }
-  void visit(uint32_t region, uint32_t times) { policy_.note_visits(region, times); }
+  void visit(uint32_t region, uint32_t times) { policy_.note_visits(region, static_cast<float>(times)); }
 
   // Returns how many it bought.
   int shop(uint64_t bytes) {
@@ -78,6 +79,28 @@ TEST_F(RentOrBuyTest, BuysOnceTheRentWouldHavePaidForTheCopy) {
   }
 }
 
+TEST_F(RentOrBuyTest, TheFarmsHeatPaysOnceHoweverOftenItIsHeard) {
+  const uint32_t region = plain_.back();
+  for (int i = 0; i < 3; ++i) policy_.note_heat(region, static_cast<float>(price(region) - 1));
+  EXPECT_EQ(shop(kGigabyte), 0);
+  policy_.note_heat(region, static_cast<float>(price(region)));
+  EXPECT_EQ(shop(kGigabyte), 1);
+}
+
+TEST_F(RentOrBuyTest, AnIdleFarmFillsHalfTheRoomWithWhatHasNotPaidAndDisplacesNothing) {
+  for (const uint32_t region : plain_) policy_.note_heat(region, 0.1F);
+  const uint64_t room = 4 * replica_cache_.size_of(plain_.back()).copied;
+  EXPECT_EQ(shop(room), 0);
+  policy_.set_idle(true);
+  EXPECT_GE(shop(room), 2);
+  EXPECT_LE(bytes_held(), room / 2);
+  EXPECT_FALSE(policy_.is_full());
+  for (const uint32_t region : plain_) {
+    if (!replica_cache_.is_at_hand(region)) policy_.note_heat(region, 0.5F);
+  }
+  EXPECT_EQ(shop(room), 0);
+}
+
 TEST_F(RentOrBuyTest, ANewViewForgetsNothingWhileThereIsRoom) {
   const uint32_t first = plain_.back();
   const uint32_t second = plain_.at(plain_.size() - 2);
@@ -92,9 +115,9 @@ TEST_F(RentOrBuyTest, AReplicaTurnsColdOnlyAsTheWorkerTracesWithoutIt) {
   const uint32_t region = plain_.back();
   visit(region, price(region));
   ASSERT_EQ(shop(kGigabyte), 1);
-  policy_.note_work(RentOrBuy::kHalfLife);
+  policy_.note_work(kHalfLifeOfVisits);
   EXPECT_FALSE(policy_.is_cold(region));
-  for (int i = 0; i < 5; ++i) policy_.note_work(RentOrBuy::kHalfLife);
+  for (int i = 0; i < 5; ++i) policy_.note_work(kHalfLifeOfVisits);
   EXPECT_TRUE(policy_.is_cold(region));
 }
 
@@ -151,7 +174,7 @@ TEST_F(RentOrBuyTest, FollowsAMovingViewWithinItsLimit) {
   int bought = 0;
   for (uint32_t step = 0; step < 20 * regions; ++step) {
     visit(step / 10 % regions, 100'000);
-    policy_.note_work(RentOrBuy::kHalfLife);
+    policy_.note_work(kHalfLifeOfVisits);
     bought += shop(scene_.geometry_bytes() / 4);
     EXPECT_EQ(replica_cache_.size().copied, bytes_held());
   }

@@ -56,6 +56,15 @@ class ReplicatorTest : public ::testing::Test {
     world_.run_for(wait);
   }
 
+  void hear_heat(uint32_t region, float visits) {
+    pb::SceneHeat heat;
+    heat.set_scene(scene_);
+    heat.mutable_heat()->add_regions(region);
+    heat.mutable_heat()->add_visits(visits);
+    worker_.replicators.apply(heat);
+    world_.run_for(1s);
+  }
+
   World world_;
   WorkerParts server_{world_, 0};
   WorkerParts worker_{world_, 1};
@@ -71,6 +80,36 @@ TEST_F(ReplicatorTest, CopiesARegionThatItsRaysOftenNeedAndThenKeepsThoseRays) {
   EXPECT_EQ(routes()->workers[4], 0);
   EXPECT_EQ(before->workers[3], 0) << "a turn that is under way keeps its routes";
   EXPECT_EQ(routes(), routes()) << "nothing has changed, so nothing is built again";
+}
+
+TEST_F(ReplicatorTest, CopiesWhatTheFarmForeseesAndTheLukewarmOnlyWhileIdle) {
+  hear_heat(3, 100'000);
+  hear_heat(4, 1);
+  EXPECT_NE(routes()->replicas[3], nullptr);
+  EXPECT_EQ(routes()->replicas[4], nullptr);
+  worker_.context.cluster.lineup.clear();
+  hear_heat(4, 1);
+  EXPECT_NE(routes()->replicas[4], nullptr);
+  EXPECT_EQ(routes()->replicas[5], nullptr);
+}
+
+TEST_F(ReplicatorTest, IgnoresHeatThatMakesNoSense) {
+  hear_heat(1'000'000, 100'000);
+  for (const float visits : {NAN, INFINITY, -1.0F}) hear_heat(3, visits);
+  EXPECT_TRUE(worker_.job().scene->replicas.empty());
+}
+
+TEST_F(ReplicatorTest, ReadsItsServedRegionsAheadOnlyWhileIdle) {
+  server_.trace(row_of_tiles(1, 1), {});
+  pb::SceneHeat heat;
+  heat.set_scene(scene_);
+  for (const bool is_idle : {false, true}) {
+    if (is_idle) server_.context.cluster.lineup.clear();
+    server_.replicators.apply(heat);
+    world_.run_for(5s);
+    for (uint32_t region = 0; region < server_.scene.index->regions().size(); ++region)
+      EXPECT_EQ(server_.job().scene->regions.is_resident(region), is_idle);
+  }
 }
 
 TEST_F(ReplicatorTest, DoesWithoutAReplicaThatCannotBeHad) {
