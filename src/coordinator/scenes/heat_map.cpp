@@ -23,7 +23,8 @@ void HeatMap::hear(const pb::Traffic& traffic, Instant now) {
     if (heat.regions(i) < regions_ && is_a_count(heat.visits(i)))
       visits_[heat.regions(i)] += heat.visits(i);
   }
-  work_ += Duration(min<uint64_t>(traffic.work_microseconds(), Duration(kHalfLifeOfVisits).count()));
+  work_ +=
+      Duration(min<uint64_t>(traffic.work_microseconds(), Duration(kHalfLifeOfVisits).count()));
   has_forecast_ |= traffic.is_forecast();
   has_news_ = true;
   last_heard_ = now;

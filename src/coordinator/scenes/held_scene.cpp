@@ -183,8 +183,9 @@ void HeldScene::review_heat(bool is_farm_idle, bool is_expected) {
   }
   is_expected_ = is_expected;
   const uint64_t region_bytes = record_.geometry_bytes() / max(record_.regions(), 1U);
-  const HeatMap::Farm farm{max<size_t>(membership_.homes().size(), 1), is_farm_idle,
-                           static_cast<double>(region_bytes) / context_.options.replicas.rent_bytes};
+  const HeatMap::Farm farm{
+      max<size_t>(membership_.homes().size(), 1), is_farm_idle,
+      static_cast<double>(region_bytes) / context_.options.replicas.rent_bytes};
   if (!heat_.review(farm, now)) return;
   heat_revision_ = context_.plan.stamp();
   if (!is_farm_idle) return;
@@ -303,8 +304,10 @@ size_t HeldScene::survey() {
 // This is not urgent, because a region that moves stays with its last server for a while. A change
 // of workers makes the plan urgent by itself.
 void HeldScene::publish_servers() {
-  if (!server_log_.update(copies_.servers(), context_.plan.revision() + 1)) return;
-  servers_revision_ = context_.plan.stamp();
+  const uint64_t revision = context_.plan.revision() + 1;
+  const bool has_new_servers = server_log_.update(copies_.servers(), revision);
+  if (supplier_log_.update(copies_.suppliers(), revision) || has_new_servers)
+    servers_revision_ = context_.plan.stamp();
 }
 
 void HeldScene::await_copies() {
@@ -323,10 +326,9 @@ void HeldScene::set_traced(bool traced) {
 }
 
 void HeldScene::set_view(const std::string& view) {
-  if (view == view_) return;
+  balancer_.set_view(view);
+  if (view != view_) heat_.change_view();
   view_ = view;
-  balancer_.change_view();
-  heat_.change_view();
 }
 
 void HeldScene::hold_blobs(const SceneIndex& index) {
@@ -543,6 +545,7 @@ void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan)
     changes.set_scene(record_.index().id());
     changes.set_is_traced(traced_);
     server_log_.add_changes(since, changes);
+    supplier_log_.add_changes(since, *changes.mutable_suppliers());
   }
   if (traced_ && assignments_revision_ > 0 &&
       max(servers_revision_, assignments_revision_) > since) {

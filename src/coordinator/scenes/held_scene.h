@@ -195,6 +195,7 @@ class HeldScene {
   std::set<WorkerNumber> with_common_;
 
   ServerTableLog server_log_;
+  ServerTableLog supplier_log_;
   uint64_t servers_revision_ = 0;
   HotRegionBalancer balancer_;
   uint64_t assignments_revision_ = 0;  // Zero until there is a plan.

@@ -65,7 +65,10 @@ void HotRegionBalancer::forget_worker(WorkerNumber worker) {
   unassign_if([&](uint32_t, WorkerNumber assignee) { return assignee == worker; });
 }
 
-void HotRegionBalancer::change_view() { fade(kFadingOfAView); }
+void HotRegionBalancer::set_view(const std::string& view) {
+  if (view != view_) fade(kFadingOfAView);
+  view_ = view;
+}
 
 bool HotRegionBalancer::review(const Farm& farm, Instant now) {
   unassign_if([&](uint32_t, WorkerNumber assignee) {

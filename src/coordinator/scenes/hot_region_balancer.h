@@ -38,7 +38,7 @@ class HotRegionBalancer {
   void forget_worker(WorkerNumber worker);
   // When the view changes, most of the earlier load figures are forgotten. Otherwise a draft would
   // be over before its own hot regions stood out.
-  void change_view();
+  void set_view(const std::string& view);
   // Returns whether the plan has changed. Load figures decay only as new ones come in, so they
   // outlast a frame.
   bool review(const Farm& farm, Instant now);
@@ -81,6 +81,7 @@ class HotRegionBalancer {
   std::map<WorkerNumber, Host> hosts_;
   std::map<uint32_t, std::vector<Assignee>> assignees_;
   pb::ReplicaAssignments plan_;
+  std::string view_;
   bool heard_rays_ = false;
   bool is_listening_ = true;
   bool changed_ = false;

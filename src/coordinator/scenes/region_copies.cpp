@@ -257,11 +257,15 @@ void RegionCopies::survey(uint32_t region, Holders& sound) {
     if (membership_.is_up(worker) && is_whole_on(worker, region)) sound.push_back(worker);
   }
   // A server that cannot read the store may be unable to give the region's texture pages.
-  const auto server = std::ranges::min_element(sound, {}, [&](WorkerNumber worker) {
+  const auto handicaps = [&](WorkerNumber worker) {
     return std::pair(context_.store.exists() && membership_[worker].cannot_read_store,
                      !membership_.is_staying(worker) || membership_.is_relieved(worker));
+  };
+  servers_[region] = sound.empty() ? kNoWorker : std::ranges::min(sound, {}, handicaps);
+  const auto supplier = std::ranges::find_if(sound, [&](WorkerNumber worker) {
+    return worker != servers_[region] && handicaps(worker) == std::pair(false, false);
   });
-  servers_[region] = sound.empty() ? kNoWorker : *server;
+  suppliers_[region] = supplier != sound.end() ? *supplier : servers_[region];
   if (const WorkerNumber fetcher = fetcher_of(region); fetcher != kNoWorker)
     holding(fetcher).revision = context_.plan.stamp();
   if (is_short_[region]) --short_of_copies_;

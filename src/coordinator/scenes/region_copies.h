@@ -69,6 +69,8 @@ class RegionCopies {
   bool are_all_in_two_domains() const;
 
   const std::vector<WorkerNumber>& servers() const { return servers_; }
+  // As in pb::ServerChanges.
+  const std::vector<WorkerNumber>& suppliers() const { return suppliers_; }
   // The one holder that is to take a region from the store, or kNoWorker if a worker has it. The
   // others fetch it from that one.
   WorkerNumber fetcher_of(uint32_t region) const;
@@ -136,6 +138,7 @@ class RegionCopies {
   uint64_t revision_ = 0;
 
   std::vector<WorkerNumber> servers_;
+  std::vector<WorkerNumber> suppliers_ = servers_;
   std::vector<bool> is_short_;
   std::vector<uint32_t> lost_;
   uint32_t short_of_copies_;

@@ -143,8 +143,8 @@ void SceneLibrary::review_heat() {
     if (latest == nullptr || scene.unused_since() > latest->unused_since()) latest = &scene;
   }
   for (auto& [id, scene] : scenes_) {
-    scene.review_heat(is_idle, is_idle && &scene == latest && scene.is_whole() &&
-                                   !scene.record().removed());
+    scene.review_heat(is_idle,
+                      is_idle && &scene == latest && scene.is_whole() && !scene.record().removed());
   }
 }
 

@@ -43,8 +43,9 @@ class LoadSimulation {
  public:
   LoadSimulation(const LoadScenario& load, bool verbose)
       : load_(load),
-        subject_(load.harbor_bytes > 0 ? traced_harbor(load.harbor_bytes, load.is_production, load.region_scale)
-                                       : modelled_harbor(load.has_textures)),
+        subject_(load.harbor_bytes > 0
+                     ? traced_harbor(load.harbor_bytes, load.is_production, load.region_scale)
+                     : modelled_harbor(load.has_textures)),
         scenario_(farm_for(load)),
         timeline_(load.seed, verbose),
         packets_(timeline_, kPacketLatency, load.ports.value_or(PortCosts{})),
@@ -60,7 +61,9 @@ class LoadSimulation {
       };
     }
     const double rent_bytes = kRentBytes / subject_.region_scale;
-    farm_.configure = [=](CoordinatorOptions& options) { options.replicas.rent_bytes = rent_bytes; };
+    farm_.configure = [=](CoordinatorOptions& options) {
+      options.replicas.rent_bytes = rent_bytes;
+    };
     farm_.configure_worker = [=](WorkerOptions& options) { options.rent_bytes = rent_bytes; };
     if (load.ports) use_packets();
   }

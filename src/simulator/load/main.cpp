@@ -36,7 +36,8 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--harbor", load.harbor_bytes, "Really trace a harbor of this size, and its shots")
       ->transform(CLI::AsSizeValue(false));
   app.add_flag("--production", load.is_production, "Add fur, skin and smoke to that harbor");
-  app.add_option("--region-scale", load.region_scale, "Its regions stand for so many times their size")
+  app.add_option("--region-scale", load.region_scale,
+                 "Its regions stand for so many times their size")
       ->check(CLI::Range(1, 512));
   app.add_option("--width", load.width);
   app.add_option("--height", load.height);

@@ -79,7 +79,10 @@ void JobLoader::review() {
   broker_.set_job_demand(memory_demand());
   load_jobs();
   for (auto& [number, job] : jobs_) {
-    if (const auto* scene = scenes_.find(job.plan.scene())) job.loaded.servers = scene->servers;
+    if (const auto* scene = scenes_.find(job.plan.scene())) {
+      job.loaded.servers = scene->servers;
+      job.loaded.suppliers = scene->suppliers;
+    }
   }
 }
 

@@ -14,7 +14,7 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
       ++downloading;
       const auto receive = [self = shared_from_this(), id = blob_id(wanted.back())](
                                const Result<BlobFetcher::Blob>& blob) { self->receive(id, blob); };
-      fetcher.load(wanted.back(), receive, {server});
+      fetcher.load(wanted.back(), receive, holders);
     }
     if (downloading > 0) return;
     if (has_failed) return done({nullptr, downloaded_bytes});
@@ -62,7 +62,7 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
   BlobFetcher& fetcher;
   std::shared_ptr<LoadedScene> scene;
   uint32_t region = 0;
-  Address server;
+  BlobFetcher::Sources holders;
   std::function<void(FetchedReplica)> done;
 
   std::vector<std::shared_ptr<const Companion>> at_hand;  // Kept in memory, for `load` to find.
@@ -77,12 +77,12 @@ struct Fetch : std::enable_shared_from_this<Fetch> {
 
 void fetch_replica(const WorkerContext& context, BlobFetcher& fetcher,
                    const std::shared_ptr<LoadedScene>& scene, const ReplicaCache& replica_cache,
-                   uint32_t region, const Address& server,
+                   uint32_t region, BlobFetcher::Sources holders,
                    std::function<void(FetchedReplica)> done) {
   const auto fetch = std::make_shared<Fetch>(context, fetcher);
   fetch->scene = scene;
   fetch->region = region;
-  fetch->server = server;
+  fetch->holders = std::move(holders);
   fetch->done = std::move(done);
   const auto want = [&](const BlobId& id, uint64_t bytes) {
     if (!context.blobs.has(id)) fetch->wanted.push_back(blob_ref(id, bytes));

@@ -10,7 +10,7 @@ constexpr Duration kReviewPeriod = 50ms;
 // A fetch mostly waits, and one that has a slow source must not keep others from starting.
 constexpr size_t kLeastFetches = 4;
 constexpr size_t kMostFetches = 16;
-constexpr ptrdiff_t kMostFetchesFromAServer = 4;
+constexpr ptrdiff_t kMostFetchesFromASupplier = 4;
 // Many fetches fill the network's queues, in which the first preview's rays would then wait. So
 // until those have stopped coming there are few, not counting any that are overdue.
 constexpr size_t kFetchesDuringAPreview = 2;
@@ -58,9 +58,11 @@ void Replicator::note(const Turn& turn) {
   // Until the cache is full, the jobs do not compete for it.
   if (has_weight || !policy_.is_full()) {
     policy_.note_work(time / context_.options.threads);
-    for (const auto& [region, count] : visits) policy_.note_visits(region, static_cast<float>(count));
+    for (const auto& [region, count] : visits)
+      policy_.note_visits(region, static_cast<float>(count));
     // A home whose rays are all deferred makes no visits, and has only its retries to learn from.
-    for (const auto& [region, count] : retries) policy_.note_visits(region, static_cast<float>(count));
+    for (const auto& [region, count] : retries)
+      policy_.note_visits(region, static_cast<float>(count));
     review_soon();
   }
   if (!has_weight) return;
@@ -71,7 +73,8 @@ void Replicator::note(const Turn& turn) {
   }
 }
 
-// A ray that is sent on counts only where it is traced, so the farm's sum does not depend on routes.
+// A ray that is sent on counts only where it is traced, so the farm's sum does not depend on
+// routes.
 void Replicator::note_heat(const Turn& turn) {
   const uint32_t stage = job_number(turn.job.id);
   float weight = 1;
@@ -292,21 +295,28 @@ bool Replicator::may_fetch_more() const {
 
 void Replicator::buy() {
   policy_.set_idle(is_idle());
+  const PlannedScenes::Scene* plan = planned_.find(index_.id().hex());
+  if (plan == nullptr || plan->suppliers->size() != servers_->size()) return;
+  const ServerTable& suppliers = *plan->suppliers;
   const auto can_fetch = [&](uint32_t region) {
-    return std::ranges::count(fetches_, (*servers_)[region], [](const auto& entry) {
-             return entry.second.server;
-           }) < kMostFetchesFromAServer;
+    return std::ranges::count(fetches_, suppliers[region], [](const auto& entry) {
+             return entry.second.supplier;
+           }) < kMostFetchesFromASupplier;
   };
   while (may_fetch_more()) {
     const auto purchase = policy_.next(room(), can_fetch);
     if (!purchase) return;
     const uint32_t region = purchase->region;
-    const Address* server = context_.cluster.address_of((*servers_)[region]);
-    if (server == nullptr) continue;
+    BlobFetcher::Sources holders;
+    for (const WorkerNumber holder : {suppliers[region], (*servers_)[region]}) {
+      const Address* address = context_.cluster.address_of(holder);
+      if (address != nullptr && std::ranges::count(holders, *address) == 0) holders.push_back(*address);
+    }
+    if (holders.empty()) continue;
     replica_cache_.reserve(region);
     for (const uint32_t displaced : purchase->displaced) drop(displaced);
-    fetches_[region] = {(*servers_)[region], context_.runtime.now()};
-    fetch_replica(context_, fetcher_, scene_, replica_cache_, region, *server,
+    fetches_[region] = {suppliers[region], context_.runtime.now()};
+    fetch_replica(context_, fetcher_, scene_, replica_cache_, region, std::move(holders),
                   lifetime_.guard([this, region](FetchedReplica fetched) {
                     finish(region, std::move(fetched));
                   }));

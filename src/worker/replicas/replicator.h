@@ -15,9 +15,9 @@ namespace ferry {
 // (coordinator/scenes/hot_region_balancer.h). Replicas only save time: they are not durable copies,
 // and if one cannot be fetched, rays go to the region's server. Each loaded scene has a Replicator.
 //
-// The whole farm's visits count too (coordinator/scenes/heat_map.h), so a region may be copied before
-// any of this worker's rays has needed it. While the farm is idle, the Replicator also copies
-// regions that would not pay in mid-frame, and reads the served regions from the disk.
+// The whole farm's visits count too (coordinator/scenes/heat_map.h), so a region may be copied
+// before any of this worker's rays has needed it. While the farm is idle, the Replicator also
+// copies regions that would not pay in mid-frame, and reads the served regions from the disk.
 //
 // Replicas are chosen mainly for the scene's first job in the lineup. Later jobs run when the first
 // is blocked on a congested server. If their rays counted in full, they would take over the cache
@@ -57,7 +57,7 @@ class Replicator {
 
  private:
   struct Fetch {
-    WorkerNumber server;
+    WorkerNumber supplier;
     Instant since;
   };
 

@@ -32,7 +32,7 @@ class Replicators {
   SceneMemory& memory_;
   std::map<std::string, Replicator> replicators_;
   std::map<std::string, pb::ReplicaAssignments>
-      assignments_;  // Kept, since a scene may load later.
+      assignments_;                             // Kept, since a scene may load later.
   std::map<std::string, pb::Heat> early_heat_;  // The latest that came before its scene was loaded.
 };
 

@@ -19,6 +19,10 @@ void PlannedScenes::apply(const pb::ServerChanges& changes) {
   apply_server_changes(changes, scene.table);
   if (scene.table != *scene.last_servers)
     scene.last_servers = std::make_shared<ServerTable>(scene.table);
+  ServerTable suppliers = *scene.suppliers;
+  apply_server_changes(changes.suppliers(), suppliers);
+  if (suppliers.size() != scene.table.size()) suppliers = scene.table;
+  scene.suppliers = std::make_shared<ServerTable>(std::move(suppliers));
   scene.servers = changes.is_traced() ? scene.last_servers : std::make_shared<ServerTable>();
 }
 

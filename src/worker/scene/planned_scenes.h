@@ -11,9 +11,11 @@ class PlannedScenes {
   struct Scene {
     pb::BlobRef index;
     ServerTable table;  // Kept between plans, because the leader sends only changes.
-    std::shared_ptr<const ServerTable> last_servers = std::make_shared<ServerTable>();  // A snapshot.
+    std::shared_ptr<const ServerTable> last_servers =
+        std::make_shared<ServerTable>();  // A snapshot.
     // The same while the scene is being traced, and otherwise empty.
     std::shared_ptr<const ServerTable> servers = last_servers;
+    std::shared_ptr<const ServerTable> suppliers = last_servers;
     uint64_t replica_bytes = 0;  // The most that this worker's replicas of it may take.
     bool is_too_large = false;   // To be loaded here.
   };

@@ -125,7 +125,8 @@ uint64_t SceneMemory::room() const {
 }
 
 bool SceneMemory::is_half_empty() const {
-  uint64_t used = regions_->bytes() + pages_.resident_bytes() - min(pages_.resident_bytes(), page_share_.load());
+  uint64_t used = regions_->bytes() + pages_.resident_bytes() -
+                  min(pages_.resident_bytes(), page_share_.load());
   for (const auto& [id, entry] : scenes_) used += fixed_bytes(*entry.scene);
   return used + demand_.bytes <= budget_.scene / 2;
 }

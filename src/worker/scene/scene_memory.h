@@ -12,8 +12,8 @@ namespace ferry {
 // Divides one memory budget among all of a worker's scenes. Indices and frames are paid for first.
 // Replicas may take most of what the served regions do not need, and the regions of all scenes
 // share the rest. Kept hits borrow up to half of what scenes do not need. Texture pages have a
-// share of their own, and borrow most of what is still unused. Scenes with few textures or none have
-// the rest of that share for their regions and replicas.
+// share of their own, and borrow most of what is still unused. Scenes with few textures or none
+// have the rest of that share for their regions and replicas.
 //
 // A scene is idle when no job is tracing it, and busy otherwise. An idle scene stays loaded for its
 // next job until its regions have been evicted, or the page cache has turned over without it. So it

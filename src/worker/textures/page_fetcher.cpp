@@ -171,8 +171,14 @@ WorkerNumber PageFetcher::source_of(const Wanted& wanted) const {
 WorkerNumber PageFetcher::server_of(const Wanted& wanted) const {
   if (wanted.job == 0) return wanted.server;
   const LoadedJob* job = loader_.ready(wanted.job);
-  return job == nullptr ? kNoWorker
-                        : (*job->servers)[job->frame->scene->assets()[wanted.asset].home];
+  if (job == nullptr) return kNoWorker;
+  const auto& [texture, home] = job->frame->scene->assets()[wanted.asset];
+  const WorkerNumber self = context_.cluster.number;
+  const WorkerNumber server = (*job->servers)[home];
+  const WorkerNumber supplier = (*job->suppliers)[home];
+  if (wanted.failures > 0 || server == self || context_.cluster.address_of(supplier) == nullptr)
+    return server;
+  return supplier == self || texture.blob.low % 2 == 1 ? supplier : server;
 }
 
 bool PageFetcher::has_moved(const PageQueues::Call& call) const {

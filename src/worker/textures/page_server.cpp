@@ -93,7 +93,8 @@ bool PageServer::declines(std::span<const PageName> names) {
   };
   const uint64_t earned = min(fetcher_.fetched_bytes() - fetched_bytes_, context_.budget.sending);
   fetched_bytes_ = fetcher_.fetched_bytes();
-  allowance_spent_until_ = std::max(allowance_spent_until_ - time_of(kSentForFetched * earned), now);
+  allowance_spent_until_ =
+      std::max(allowance_spent_until_ - time_of(kSentForFetched * earned), now);
   if (allowance_spent_until_ - now > kAllowancePeriod) {
     if (now - last_declined_ > 1min)
       context_.runtime.info("many workers want its textures, so they pass them on to each other");

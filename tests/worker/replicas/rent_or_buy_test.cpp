@@ -29,9 +29,12 @@ class RentOrBuyTest : public ::testing::Test {
   }
 
   uint32_t price(uint32_t region) const {
-    return static_cast<uint32_t>(std::ceil(static_cast<double>(replica_cache_.size_of(region).copied) / kRentBytes));
+    return static_cast<uint32_t>(
+        std::ceil(static_cast<double>(replica_cache_.size_of(region).copied) / kRentBytes));
   }
-  void visit(uint32_t region, uint32_t times) { policy_.note_visits(region, static_cast<float>(times)); }
+  void visit(uint32_t region, uint32_t times) {
+    policy_.note_visits(region, static_cast<float>(times));
+  }
 
   // Returns how many it bought.
   int shop(uint64_t bytes) {
