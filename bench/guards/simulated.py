@@ -46,6 +46,17 @@ def reuse(frame: Frame) -> Counts:
     }
 
 
+def warmth(frame: Frame) -> Counts:
+    """What the pause after a draft has left to do."""
+    if "/" in frame["view"]:
+        return {}
+    return {
+        "seconds": frame["seconds"],
+        "preview_seconds": frame["preview_seconds"],
+        "hops_a_path": frame["hops"] / frame["paths"],
+    }
+
+
 def simulation(options: str, seeds: int, count: Callable[[Frame], Counts], **views: str) -> Trial:
     """`views` gives each frame, in order, a name for its guards.
 
@@ -73,6 +84,13 @@ TRIALS = {
         "--workers 48 --width 1280 --height 720 --no-textures", 1, flow, cold="waterfront", warm="waterfront"
     ),
     "indoors": simulation("--workers 16 --width 480 --height 270 --spp 32 --no-textures", 4, flow, market="market"),
+    "ahead": simulation(
+        "--workers 16 --width 480 --height 270 --spp 32 --no-textures --replicas 30 --pause 20",
+        2,
+        warmth,
+        draft="market/4",
+        market="market",
+    ),
     "tight": simulation("--workers 24 --memory 96MB --width 960 --height 540", 1, flow, cold="waterfront"),
     "traced": simulation(
         "--harbor 40MB --workers 16 --replicas 0 --width 256 --height 144 --spp 4",

@@ -7,6 +7,32 @@
 
 namespace ferry {
 
+namespace {
+
+// The sizes are part of it, since the budget relies on them.
+BlobId content_of(const Asset& asset, bool is_paged) {
+  const std::vector<uint64_t> facts = {
+      asset.blob.low,    asset.blob.high, asset.bytes, asset.key, static_cast<uint64_t>(asset.kind),
+      uint64_t{is_paged}};
+  return BlobId::of(bytes_of(facts));
+}
+
+BlobId content_of(const SceneIndex& scene, uint32_t region, bool pages_masks) {
+  const auto& record = scene.regions()[region];
+  std::vector<BlobId> facts = {record.blob, {record.bytes, 0}};
+  for (const uint32_t number : scene.companions(region)) {
+    const Asset& asset = scene.assets()[number].asset;
+    facts.push_back(content_of(asset, pages_masks && asset.is_paged_mask()));
+  }
+  return BlobId::of(bytes_of(facts));
+}
+
+}  // namespace
+
+BlobId content_of(const SceneIndex& scene, uint32_t region) {
+  return content_of(scene, region, false);
+}
+
 void RegionPool::set_budget(uint64_t budget) {
   const std::lock_guard lock(mutex_);
   budget_ = budget;
@@ -145,8 +171,10 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
   const std::lock_guard one_loader(entry.loading);
   if (auto resident = find(region)) return resident;
 
-  auto loaded = load(
-      region, [&](const BlobId& id) { return blobs_.read(id); }, pages_);
+  // This cache has a count of owners to itself, so that another scene is not taken for a reader.
+  const auto shared = std::make_shared<std::shared_ptr<const ResidentRegion>>(load(
+      region, [&](const BlobId& id) { return blobs_.read(id); }, pages_));
+  std::shared_ptr<const ResidentRegion> loaded(shared, shared->get());
   const std::lock_guard lock(pool_->mutex_);
   if (entry.last_use != 0) reread_bytes_ += scene_.regions()[region].bytes;
   entry.region = loaded;
@@ -160,14 +188,16 @@ std::shared_ptr<const ResidentRegion> RegionCache::get(uint32_t region) {
 std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const Read& read,
                                                         PageCache* pages) {
   const ScopedActivity doing(Activity::kLoading);
-  std::vector<std::shared_ptr<const Companion>> companions;
-  for (const uint32_t asset : scene_.companions(region)) {
-    companions.push_back(get_companion(asset, read, pages));
-  }
-  const BlobId& id = scene_.regions()[region].blob;
-  return std::make_shared<const ResidentRegion>(
-      read_sized(id, scene_.regions()[region].bytes, read), std::move(companions),
-      blobs_.name_of(id), settling());
+  return pool_->regions_.get(content_of(scene_, region, pages != nullptr), [&] {
+    std::vector<std::shared_ptr<const Companion>> companions;
+    for (const uint32_t asset : scene_.companions(region)) {
+      companions.push_back(get_companion(asset, read, pages));
+    }
+    const BlobId& id = scene_.regions()[region].blob;
+    return std::make_shared<const ResidentRegion>(
+        read_sized(id, scene_.regions()[region].bytes, read), std::move(companions),
+        blobs_.name_of(id), settling());
+  });
 }
 
 void RegionCache::charge_for(std::vector<uint32_t> assets) {
@@ -188,20 +218,11 @@ std::shared_ptr<const Companion> RegionCache::get_companion(uint32_t asset, cons
                                                             PageCache* pages) {
   const Asset& record = scene_.assets()[asset].asset;
   const bool is_paged = pages != nullptr && record.is_paged_mask();
-  std::unique_lock lock(companions_mutex_);
-  SharedCompanion& shared = (is_paged ? paged_masks_ : companions_)[asset];
-  lock.unlock();
-  const std::lock_guard one_loader(shared.loading);
-  std::shared_ptr<const Companion> companion = shared.companion.lock();
-  if (companion) return companion;
-  if (is_paged) {
-    companion = std::make_shared<Companion>(record, blobs_, *pages);
-  } else {
-    companion = std::make_shared<Companion>(record, read_sized(record.blob, record.bytes, read),
-                                            blobs_.name_of(record.blob), settling());
-  }
-  shared.companion = companion;
-  return companion;
+  return pool_->companions_.get(content_of(record, is_paged), [&] {
+    if (is_paged) return std::make_shared<const Companion>(record, blobs_, *pages);
+    return std::make_shared<const Companion>(record, read_sized(record.blob, record.bytes, read),
+                                             blobs_.name_of(record.blob), settling());
+  });
 }
 
 // Fresh huge pages cost more than a region that will soon be evicted can repay. And from the first

@@ -3,9 +3,9 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
-#include <unordered_map>
 
 #include "scene/blobs.h"
+#include "scene/content_table.h"
 #include "scene/resident_region.h"
 #include "scene/scene_index.h"
 #include "scene/top/top_keeper.h"
@@ -17,6 +17,9 @@ class RegionCache;
 // One budget for the regions of any number of scenes. The least recently used go first, whichever
 // scene they are of. An evicted region stays in memory while a reader holds it, so once a sixteenth
 // of the budget lingers like that, a new region displaces none that is held. Safe on any thread.
+//
+// Regions and companions go by their content, so versions of a scene share them. Each scene is
+// still charged for all that it uses.
 class RegionPool {
  public:
   // Called, on any thread, with the unused part of the budget whenever that changes.
@@ -43,6 +46,8 @@ class RegionPool {
   uint64_t count_lingering();
 
   const OnSpare on_spare_;
+  ContentTable<ResidentRegion> regions_;
+  ContentTable<Companion> companions_;
 
   mutable std::mutex mutex_;
   std::vector<RegionCache*> caches_;
@@ -53,6 +58,9 @@ class RegionPool {
   uint64_t uses_ = 0;
   uint64_t evicted_through_ = 0;  // The latest use of any region that has been evicted.
 };
+
+// It is equal for two regions, of any scenes, if either can stand for the other in memory.
+BlobId content_of(const SceneIndex& scene, uint32_t region);
 
 // Pages a scene's regions in from its blobs, and keeps the most recently used within a budget.
 class RegionCache {
@@ -143,11 +151,6 @@ class RegionCache {
     std::atomic<bool> is_resident = false;  // So that to miss it takes no lock.
   };
 
-  struct SharedCompanion {
-    std::mutex loading;
-    std::weak_ptr<const Companion> companion;
-  };
-
   // Null if it is not in memory.
   std::shared_ptr<const ResidentRegion> find(uint32_t region);
   std::shared_ptr<const ResidentRegion> get(uint32_t region);
@@ -172,10 +175,6 @@ class RegionCache {
   std::atomic<uint64_t> reread_bytes_ = 0;
 
   TopKeeper top_keeper_{scene_};
-
-  std::mutex companions_mutex_;
-  std::unordered_map<uint32_t, SharedCompanion> companions_;  // Entries are never removed.
-  std::unordered_map<uint32_t, SharedCompanion> paged_masks_;
 };
 
 }  // namespace ferry

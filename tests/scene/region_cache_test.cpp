@@ -29,5 +29,23 @@ TEST(RegionCache, ASlowReaderKeepsLittleMoreThanItsBudgetInMemory) {
   EXPECT_TRUE(slow.hold_if_resident(regions.size() - 1)) << "it caches again";
 }
 
+TEST(RegionCache, VersionsOfASceneShareTheRegionsThatTheyHaveInCommon) {
+  const BakedScene scene(hostile_scene({}), Cut{4 * kKilobyte});
+  const BakedScene moved(hostile_scene(Transform::translate({1, 0, 0})), Cut{4 * kKilobyte});
+  const auto pool = std::make_shared<RegionPool>(kGigabyte);
+  RegionCache next(*scene.index(), scene, pool);
+  RegionCache other(*moved.index(), moved, pool);
+  const ResidentRegion* region = nullptr;
+  {
+    RegionCache first(*scene.index(), scene, pool);
+    region = &RegionCache::Reader(first).get(0);
+    EXPECT_EQ(&RegionCache::Reader(next).get(0), region);
+    EXPECT_EQ(&RegionCache::Reader(other).get(0) == region,
+              content_of(*moved.index(), 0) == content_of(*scene.index(), 0));
+    EXPECT_NE(&RegionCache::Reader(next).get(1), region);
+  }
+  EXPECT_EQ(&RegionCache::Reader(next).get(0), region) << "it outlasts the scene that read it";
+}
+
 }  // namespace
 }  // namespace ferry::testing

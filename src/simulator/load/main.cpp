@@ -88,6 +88,7 @@ void print_json(const std::vector<FrameReport>& reports) {
     frames.push_back({{"view", frame.view},
                       {"failure", frame.failure},
                       {"seconds", frame.seconds},
+                      {"preview_seconds", frame.preview_seconds},
                       {"idle_share", frame.idle_share},
                       {"share_traced_again", frame.share_traced_again},
                       {"paths", frame.paths},

@@ -26,8 +26,8 @@ MemoryBroker::MemoryBroker(Runtime& runtime, uint64_t cap, SceneMemory& memory,
 void MemoryBroker::set_job_demand(SceneMemory::Demand demand) {
   job_demand_ = std::move(demand);
   divide();
+  replicators_.review();  // A new scene inherits replicas before they are evicted.
   make_room();
-  replicators_.review();
 }
 
 bool MemoryBroker::reserve(uint64_t bytes) {

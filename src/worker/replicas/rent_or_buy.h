@@ -53,6 +53,7 @@ class RentOrBuy {
   std::vector<uint32_t> served_by_visits() const;
   // Whether the region's visits have fallen far below the number that would buy it.
   bool is_cold(uint32_t region) const;
+  float recent_visits(uint32_t region) const { return visits_[region]; }
   // Whether it has had next to no visits of late.
   bool is_unvisited(uint32_t region) const { return visits_[region] < kFewVisits; }
 

@@ -11,8 +11,9 @@ struct FetchedReplica {
 };
 
 // Fetches a region, and those of its companions that are not in memory, from this worker's own disk
-// or along the referral tree of the first of `holders` that answers. Every blob is checked against its id. `done` is called
-// once, asynchronously. Peers can fetch the blobs from this worker until `done` has returned.
+// or along the referral tree of the first of `holders` that answers. Every blob is checked against
+// its id. `done` is called once, asynchronously. Peers can fetch the blobs from this worker until
+// `done` has returned.
 void fetch_replica(const WorkerContext& context, BlobFetcher& fetcher,
                    const std::shared_ptr<LoadedScene>& scene, const ReplicaCache& replica_cache,
                    uint32_t region, BlobFetcher::Sources holders,

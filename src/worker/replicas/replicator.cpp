@@ -188,22 +188,59 @@ pb::RegionSurvey Replicator::survey() const {
   return survey;
 }
 
+void Replicator::inherit(const Replicator& other) {
+  std::map<BlobId, uint32_t> theirs;
+  for (uint32_t region = 0; region < other.index_.regions().size(); ++region) {
+    if (other.policy_.recent_visits(region) > 0 || other.replica_cache_.is_at_hand(region))
+      theirs.emplace(other.index_.regions()[region].blob, region);
+  }
+  std::vector<std::pair<uint32_t, uint32_t>> twins;
+  for (uint32_t region = 0; region < index_.regions().size(); ++region) {
+    const auto twin = theirs.find(index_.regions()[region].blob);
+    if (twin == theirs.end()) continue;
+    policy_.note_heat(region, other.policy_.recent_visits(twin->second));
+    twins.emplace_back(region, twin->second);
+  }
+  if (twins.empty() || !follow_servers()) return;
+  if (view_.empty()) view_ = other.view_;
+  std::ranges::stable_sort(twins, std::greater(),
+                           [&](const auto& twin) { return policy_.recent_visits(twin.first); });
+  const ReplicaSize limit = room();
+  for (const auto& [region, twin] : twins) {
+    const auto replica = other.replica_cache_.replicas().find(twin);
+    if (replica == other.replica_cache_.replicas().end() || !replica->second) continue;
+    if (replica_cache_.is_served(region) || replica_cache_.replicas().contains(region)) continue;
+    if (!(replica_cache_.size() + replica_cache_.size_of(region)).fits(limit)) continue;
+    if (content_of(index_, region) != content_of(other.index_, twin)) continue;
+    replica_cache_.reserve(region);
+    replica_cache_.fill(region, replica->second);
+    changed_ = true;
+  }
+  publish();
+}
+
 void Replicator::review_soon() {
   next_review_.start(context_.runtime, kReviewPeriod, [this] { review(); });
 }
 
+// Returns false if the plans have not said who serves the regions.
+bool Replicator::follow_servers() {
+  const auto servers = planned_.last_servers(index_);
+  if (!servers) return false;
+  if (servers != servers_) {
+    servers_ = servers;
+    std::vector<bool> served;
+    for (const WorkerNumber server : *servers) served.push_back(server == context_.cluster.number);
+    replica_cache_.set_served(served);
+    for (const uint32_t region : replica_cache_.needless()) drop(region);
+    changed_ = true;
+  }
+  scene_->served_bytes = served_bytes_in_use();
+  return true;
+}
+
 void Replicator::review() {
-  if (const auto servers = planned_.last_servers(index_)) {
-    if (servers != servers_) {
-      servers_ = servers;
-      std::vector<bool> served;
-      for (const WorkerNumber server : *servers)
-        served.push_back(server == context_.cluster.number);
-      replica_cache_.set_served(served);
-      for (const uint32_t region : replica_cache_.needless()) drop(region);
-      changed_ = true;
-    }
-    scene_->served_bytes = served_bytes_in_use();
+  if (follow_servers()) {
     evict();
     policy_.set_idle(is_idle());
     policy_.review(room());
@@ -310,7 +347,8 @@ void Replicator::buy() {
     BlobFetcher::Sources holders;
     for (const WorkerNumber holder : {suppliers[region], (*servers_)[region]}) {
       const Address* address = context_.cluster.address_of(holder);
-      if (address != nullptr && std::ranges::count(holders, *address) == 0) holders.push_back(*address);
+      if (address != nullptr && std::ranges::count(holders, *address) == 0)
+        holders.push_back(*address);
     }
     if (holders.empty()) continue;
     replica_cache_.reserve(region);

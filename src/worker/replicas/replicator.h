@@ -42,6 +42,9 @@ class Replicator {
   const std::shared_ptr<LoadedScene>& scene() const { return scene_; }
   void note(const Turn& turn);
 
+  // Takes over what this scene has in common with another, such as its last version: the replicas,
+  // which the two then share, and the counts of visits.
+  void inherit(const Replicator& other);
   void review_soon();
   // Evicts the replicas for which there is no longer room.
   void trim();
@@ -66,6 +69,7 @@ class Replicator {
   void note_heat(const Turn& turn);
   void put_first(const LoadedJob& job);
   void review();
+  bool follow_servers();
   uint64_t served_bytes_in_use() const;
   void publish();
   void evict();

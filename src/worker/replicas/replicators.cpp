@@ -18,6 +18,7 @@ void Replicators::review() {
     return memory_.find(entry.first) != entry.second.scene();
   });
   for (const auto& entry : assignments_) find(entry.first);
+  pass_on();
   std::erase_if(early_heat_, [&](const auto& entry) {
     Replicator* replicator = find(entry.first);
     if (replicator != nullptr) replicator->apply(entry.second);
@@ -25,6 +26,21 @@ void Replicators::review() {
   });
   if (context_.cluster.is_tracing()) return;
   for (auto& entry : replicators_) entry.second.review_soon();
+}
+
+// A scene that begins to be traced inherits from those that were traced last.
+void Replicators::pass_on() {
+  std::vector<std::string> traced;
+  for (const std::string& scene : memory_.busy_scenes()) {
+    Replicator* heir = find(scene);
+    if (heir == nullptr || !planned_.servers(*heir->scene()->index)) continue;
+    traced.push_back(scene);
+    if (std::ranges::count(last_traced_, scene) > 0) continue;
+    for (const std::string& earlier : last_traced_) {
+      if (const Replicator* other = find(earlier)) heir->inherit(*other);
+    }
+  }
+  if (!traced.empty()) last_traced_ = std::move(traced);
 }
 
 void Replicators::trim() {

@@ -25,6 +25,8 @@ class Replicators {
   pb::Response survey(const pb::SurveyRegions& request);
 
  private:
+  void pass_on();
+
   const WorkerContext& context_;
   JobStats& stats_;
   BlobFetcher& fetcher_;
@@ -32,7 +34,8 @@ class Replicators {
   SceneMemory& memory_;
   std::map<std::string, Replicator> replicators_;
   std::map<std::string, pb::ReplicaAssignments>
-      assignments_;                             // Kept, since a scene may load later.
+      assignments_;  // Kept, since a scene may load later.
+  std::vector<std::string> last_traced_;
   std::map<std::string, pb::Heat> early_heat_;  // The latest that came before its scene was loaded.
 };
 

@@ -36,6 +36,7 @@ class SceneMemory {
   void add(std::shared_ptr<LoadedScene> scene);
   // Returns null if the scene is not loaded.
   std::shared_ptr<LoadedScene> find(const std::string& scene) const;
+  const std::set<std::string>& busy_scenes() const { return demand_.scenes; }
   // Whether the texture pages have nearly filled their own share.
   bool are_pages_crowded() const { return pages_.resident_bytes() > budget_.pages / 8 * 7; }
   PageCache& pages() { return pages_; }

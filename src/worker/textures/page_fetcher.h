@@ -12,8 +12,8 @@
 namespace ferry {
 
 // Fetches the texture pages that parked hits wait for. A page comes from the server of the region
-// that its texture is stored with, or for every other texture from that region's supplier. Either may
-// be this worker, and is called the page's server here. If it is too busy, the page comes
+// that its texture is stored with, or for every other texture from that region's supplier. Either
+// may be this worker, and is called the page's server here. If it is too busy, the page comes
 // through the proxies of page_proxies.h. A page is requested once however many hits want it, and a
 // hit waits only for its own pages. Every hit becomes ready or is reported lost, unless its job
 // stops. A source that is busy or silent only delays hits: they are lost only if their page has

@@ -150,6 +150,19 @@ TEST_F(SceneMemoryTest, ReplicasMayTakeMostOfWhatTheServedRegionsLeave) {
   EXPECT_LE(memory_->room_for_replicas(scene).copied, budget_.scene / 8);
 }
 
+TEST_F(SceneMemoryTest, ReplicasHaveWhatTheTexturesCannotUseOfThePagesShare) {
+  budget_.scene = kMegabyte;
+  budget_.pages = 100 * kMegabyte;
+  memory_.emplace(blobs_, budget_);
+  make_busy({0});
+  const LoadedScene& scene = *memory_->find(id(0));
+  const uint64_t room = memory_->room_for_replicas(scene).copied;
+  EXPECT_GT(room, budget_.pages / 2);
+  EXPECT_LT(room + scene.index->texture_bytes(), budget_.pages + budget_.scene);
+  memory_->divide({{id(0), "a scene that is yet to be loaded"}});
+  EXPECT_LT(memory_->room_for_replicas(scene).copied, budget_.scene);
+}
+
 TEST_F(SceneMemoryTest, BusyScenesShareTheRoomForReplicas) {
   give_room_for(4);
   make_busy({0, 1});

@@ -51,6 +51,29 @@ TEST_F(PageFetcherTest, AsksForAPageOnceHoweverManyHitsWantIt) {
   EXPECT_EQ(fetcher_.waiting_memory(), 0);
 }
 
+TEST_F(PageFetcherTest, TurnsToTheServerIfTheSupplierFails) {
+  // A worker that supplies a region reads all of its textures from its own disk.
+  pb::ServerChanges changes;
+  changes.set_scene(worker_.scene.index->id().hex());
+  changes.set_is_traced(true);
+  changes.set_regions(static_cast<uint32_t>(worker_.scene.index->regions().size()));
+  ServerTableLog suppliers;
+  suppliers.update(ServerTable(changes.regions(), 1), 1);
+  suppliers.add_changes(0, *changes.mutable_suppliers());
+  worker_.scenes.apply(changes);
+  worker_.loader.review();
+  int refusals = 0;
+  worker_.serve_pages = [&](const pb::ReadPages&) {
+    ++refusals;
+    return error_response("its disk has failed");
+  };
+  fetcher_.park({hit_of_attempt(1)});
+  world_.run_for(1s);
+  EXPECT_EQ(refusals, 1);
+  EXPECT_EQ(pages_asked_for_, 1);
+  EXPECT_NE(fetcher_.take_ready(10), nullptr);
+}
+
 TEST_F(PageFetcherTest, AsksAgainForAPageThatFailsItsChecksum) {
   pages_to_damage_ = 2;
   fetcher_.park({hit_of_attempt(1)});
