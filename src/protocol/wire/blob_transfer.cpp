@@ -116,13 +116,15 @@ void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route,
     append(bytes, bytes_of(chunk));
     on_chunk();
     if (bytes.size() < blob.bytes()) return resume("");
-    runtime.offload(
-        Runtime::Pool::kCompute, [&bytes, blob] { return BlobId::of(bytes) == blob_id(blob); },
-        [&bytes, id = blob_id(blob), resume](const Result<bool>& is_sound) {
-          if (is_sound.value.value_or(false)) return resume("");
-          bytes.clear();
-          resume(damaged_on_arrival(id));
-        });
+    const auto check = [&bytes, blob] { return BlobId::of(bytes) == blob_id(blob); };
+    const auto finish = [&bytes, id = blob_id(blob), resume](const Result<bool>& is_sound) {
+      if (is_sound.value.value_or(false)) return resume("");
+      bytes.clear();
+      resume(damaged_on_arrival(id));
+    };
+    // One chunk takes under a millisecond, and would wait far longer behind turns of tracing.
+    if (bytes.size() <= kBlobChunkBytes) return finish({check()});
+    runtime.offload(Runtime::Pool::kCompute, check, finish);
   };
   stream_blob(endpoint, blob, std::move(route), keep, std::move(done));
 }

@@ -28,7 +28,7 @@ void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, C
                  TransferDone done, uint32_t window = 1);
 
 // Downloads a blob into `bytes`, which must outlive the transfer. `on_chunk` is called as whole
-// chunks arrive. On success the blob has been checked against its id, off the loop.
+// chunks arrive. On success the blob has been checked against its id.
 void download_into(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, Bytes& bytes,
                    std::function<void()> on_chunk, TransferDone done);
 

@@ -172,13 +172,13 @@ WorkerNumber PageFetcher::server_of(const Wanted& wanted) const {
   if (wanted.job == 0) return wanted.server;
   const LoadedJob* job = loader_.ready(wanted.job);
   if (job == nullptr) return kNoWorker;
-  const auto& [texture, home] = job->frame->scene->assets()[wanted.asset];
+  const SceneIndex::AssetRecord& texture = job->frame->scene->assets()[wanted.asset];
   const WorkerNumber self = context_.cluster.number;
-  const WorkerNumber server = (*job->servers)[home];
-  const WorkerNumber supplier = (*job->suppliers)[home];
+  const WorkerNumber server = (*job->servers)[texture.home];
+  const WorkerNumber supplier = (*job->suppliers)[texture.home];
   if (wanted.failures > 0 || server == self || context_.cluster.address_of(supplier) == nullptr)
     return server;
-  return supplier == self || texture.blob.low % 2 == 1 ? supplier : server;
+  return supplier == self || texture.asset.blob.low % 2 == 1 ? supplier : server;
 }
 
 bool PageFetcher::has_moved(const PageQueues::Call& call) const {
