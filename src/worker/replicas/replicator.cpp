@@ -10,15 +10,14 @@ constexpr Duration kReviewPeriod = 50ms;
 // A fetch mostly waits, and one that has a slow source must not keep others from starting.
 constexpr size_t kLeastFetches = 4;
 constexpr size_t kMostFetches = 16;
-constexpr ptrdiff_t kMostFetchesFromAServer = 4;
-// Many fetches fill the network's queues, in which the first preview's rays would then wait. So
-// until those have stopped coming there are few, not counting any that are overdue.
-constexpr size_t kFetchesDuringAPreview = 2;
-constexpr Duration kOverdue = 300ms;
-constexpr Duration kPreviewSilence = 300ms;
-constexpr Duration kLongestPreview = 4s;
+constexpr ptrdiff_t kMostFetchesFromASupplier = 4;
 // Only one in this many turns of the later jobs is counted.
 constexpr uint64_t kLaterTurnsForOne = 8;
+// An early stage's visits count for this share of those that it foretells of its frame. The rest is
+// doubt: a region that only some tiles see is of no use to most workers.
+constexpr float kForeseenShare = 0.25F;
+// A job that comes finds little in its way on the ports.
+constexpr size_t kIdleFetches = 2;
 
 }  // namespace
 
@@ -33,28 +32,27 @@ Replicator::Replicator(const WorkerContext& context, JobStats& stats, BlobFetche
       scene_(std::move(scene)),
       index_(*scene_->index),
       replica_cache_(index_),
-      policy_(replica_cache_),
+      policy_(replica_cache_, context.options.rent_bytes),
       traced_(index_.regions().size()),
       forwarded_(index_.regions().size()) {}
 
 void Replicator::note(const Turn& turn) {
-  const auto& [job, is_first, routes, visits, retries, time, guest_share, is_first_pass] = turn;
+  const auto& [job, is_first, routes, visits, retries, time, guest_share] = turn;
   const auto is_here = [&](uint32_t region) {
     return turn.routes.workers[region] == context_.cluster.number;
   };
   for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
+  note_heat(turn);
   if (is_first) put_first(job);
-  if (is_first && is_first_pass) {
-    previewing_until_ =
-        std::min(context_.runtime.now() + kPreviewSilence, first_job_since_ + kLongestPreview);
-  }
   const bool has_weight = is_first || ++later_turns_ % kLaterTurnsForOne == 0;
   // Until the cache is full, the jobs do not compete for it.
   if (has_weight || !policy_.is_full()) {
     policy_.note_work(time / context_.options.threads);
-    for (const auto& [region, count] : visits) policy_.note_visits(region, count);
+    for (const auto& [region, count] : visits)
+      policy_.note_visits(region, static_cast<float>(count));
     // A home whose rays are all deferred makes no visits, and has only its retries to learn from.
-    for (const auto& [region, count] : retries) policy_.note_visits(region, count);
+    for (const auto& [region, count] : retries)
+      policy_.note_visits(region, static_cast<float>(count));
     review_soon();
   }
   if (!has_weight) return;
@@ -63,6 +61,25 @@ void Replicator::note(const Turn& turn) {
   for (const auto& [region, count] : visits) {
     if (!is_here(region)) forwarded_.count(region, count);
   }
+}
+
+// A ray that is sent on counts only where it is traced, so the farm's sum does not depend on
+// routes.
+void Replicator::note_heat(const Turn& turn) {
+  const uint32_t stage = job_number(turn.job.id);
+  float weight = 1;
+  if (stage != owner_of(stage) && (turn.is_first_job || !policy_.is_full())) {
+    const Shot& shot = turn.job.frame->shot;
+    const uint64_t paths = uint64_t{shot.window().area()} * shot.samples;
+    weight = kForeseenShare * static_cast<float>(turn.job.frame_paths) / static_cast<float>(paths);
+    is_forecast_ = true;
+  }
+  for (const auto& [region, count] : turn.visits) {
+    if (turn.routes.workers[region] == context_.cluster.number)
+      heat_[region] += weight * static_cast<float>(count);
+  }
+  work_ += turn.time / context_.options.threads;
+  has_idle_heat_ = false;
 }
 
 ReplicaSize Replicator::room() const {
@@ -75,7 +92,6 @@ ReplicaSize Replicator::room() const {
 void Replicator::put_first(const LoadedJob& job) {
   if (first_job_ == job_number(job.id)) return;
   first_job_ = job_number(job.id);
-  first_job_since_ = context_.runtime.now();
   scene_->regions.reset_reread_bytes();
   // An earlier stage has another size, but its rays go where its frame's will.
   if (!is_a_frame(job_number(job.id))) return;
@@ -113,10 +129,20 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
   publish();
 }
 
+void Replicator::apply(const pb::Heat& heat) {
+  for (int i = 0; i < min(heat.regions_size(), heat.visits_size()); ++i) {
+    if (heat.regions(i) < index_.regions().size() && is_a_count(heat.visits(i)))
+      policy_.note_heat(heat.regions(i), heat.visits(i));
+  }
+  has_idle_heat_ = !context_.cluster.is_tracing();
+  review_soon();
+}
+
 void Replicator::describe(pb::Heartbeat& heartbeat, double congestion) {
   const Instant now = context_.runtime.now();
-  if (now - last_told_ < traffic_period(context_.cluster.live_workers.size())) return;
-  if (!planned_.servers(index_) || room().copied == 0) return;
+  const bool is_traced = planned_.servers(index_) != nullptr;
+  const bool is_due = now - last_told_ >= traffic_period(context_.cluster.live_workers.size());
+  if (room().copied == 0 || (is_traced ? !is_due && !is_forecast_ : heat_.empty())) return;
   last_told_ = now;
   pb::Traffic& traffic = *heartbeat.add_traffic();
   traffic.set_scene(index_.id().hex());
@@ -127,6 +153,12 @@ void Replicator::describe(pb::Heartbeat& heartbeat, double congestion) {
     traffic.add_regions(region);
     traffic.add_forwarded(count);
   }
+  for (const auto& [region, visits] : std::exchange(heat_, {})) {
+    traffic.mutable_heat()->add_regions(region);
+    traffic.mutable_heat()->add_visits(visits);
+  }
+  traffic.set_work_microseconds(std::exchange(work_, {}).count());
+  traffic.set_is_forecast(std::exchange(is_forecast_, false));
   for (const uint32_t region : assigned_) {
     if (replica_cache_.is_at_hand(region)) traffic.add_assigned_at_hand(region);
   }
@@ -145,27 +177,86 @@ pb::RegionSurvey Replicator::survey() const {
   return survey;
 }
 
+void Replicator::inherit(const Replicator& other) {
+  std::map<BlobId, uint32_t> theirs;
+  for (uint32_t region = 0; region < other.index_.regions().size(); ++region) {
+    if (other.policy_.recent_visits(region) > 0 || other.replica_cache_.is_at_hand(region))
+      theirs.emplace(other.index_.regions()[region].blob, region);
+  }
+  std::vector<std::pair<uint32_t, uint32_t>> twins;
+  for (uint32_t region = 0; region < index_.regions().size(); ++region) {
+    const auto twin = theirs.find(index_.regions()[region].blob);
+    if (twin == theirs.end()) continue;
+    policy_.note_heat(region, other.policy_.recent_visits(twin->second));
+    twins.emplace_back(region, twin->second);
+  }
+  if (twins.empty() || !follow_servers()) return;
+  if (view_.empty()) view_ = other.view_;
+  std::ranges::stable_sort(twins, std::greater(),
+                           [&](const auto& twin) { return policy_.recent_visits(twin.first); });
+  const ReplicaSize limit = room();
+  for (const auto& [region, twin] : twins) {
+    const auto replica = other.replica_cache_.replicas().find(twin);
+    if (replica == other.replica_cache_.replicas().end() || !replica->second) continue;
+    if (replica_cache_.is_served(region) || replica_cache_.replicas().contains(region)) continue;
+    if (!(replica_cache_.size() + replica_cache_.size_of(region)).fits(limit)) continue;
+    if (content_of(index_, region) != content_of(other.index_, twin)) continue;
+    replica_cache_.reserve(region);
+    replica_cache_.fill(region, replica->second);
+    changed_ = true;
+  }
+  publish();
+}
+
 void Replicator::review_soon() {
   next_review_.start(context_.runtime, kReviewPeriod, [this] { review(); });
 }
 
+// Returns false if the plans have not said who serves the regions.
+bool Replicator::follow_servers() {
+  const auto servers = planned_.last_servers(index_);
+  if (!servers) return false;
+  if (servers != servers_) {
+    servers_ = servers;
+    std::vector<bool> served;
+    for (const WorkerNumber server : *servers) served.push_back(server == context_.cluster.number);
+    replica_cache_.set_served(served);
+    for (const uint32_t region : replica_cache_.needless()) drop(region);
+    changed_ = true;
+  }
+  scene_->served_bytes = served_bytes_in_use();
+  return true;
+}
+
 void Replicator::review() {
-  if (const auto servers = planned_.servers(index_)) {
-    if (servers != servers_) {
-      servers_ = servers;
-      std::vector<bool> served;
-      for (const WorkerNumber server : *servers)
-        served.push_back(server == context_.cluster.number);
-      replica_cache_.set_served(served);
-      for (const uint32_t region : replica_cache_.needless()) drop(region);
-      changed_ = true;
-    }
-    scene_->served_bytes = served_bytes_in_use();
+  if (follow_servers()) {
     evict();
+    policy_.set_idle(is_idle());
     policy_.review(room());
     buy();
+    if (is_idle()) unread_ = policy_.served_by_visits();
+    read_ahead();
   }
   publish();
+}
+
+// A region that cannot be read is left to the rays that need it, which report that.
+void Replicator::read_ahead() {
+  if (is_reading_) return;
+  for (; is_idle() && !unread_.empty(); unread_.pop_back()) {
+    const uint32_t region = unread_.back();
+    if (scene_->regions.is_resident(region) || !replica_cache_.is_served(region)) continue;
+    if (replica_cache_.size_of(region).resident > memory_.room_to_read_ahead()) break;
+    is_reading_ = true;
+    unread_.pop_back();
+    return context_.runtime.try_in(
+        Runtime::Pool::kDisk, [scene = scene_, region] { scene->regions.read_ahead(region); },
+        lifetime_.guard([this](const std::string&) {
+          is_reading_ = false;
+          read_ahead();
+        }));
+  }
+  unread_.clear();
 }
 
 // A served region that no ray visits stays on the disk, and leaves its room to the replicas.
@@ -215,34 +306,38 @@ void Replicator::drop(uint32_t region) {
 
 // Each fetch may have a chunk on its way in, beside the room that its replica has reserved.
 bool Replicator::may_fetch_more() const {
-  const Instant now = context_.runtime.now();
+  if (is_idle()) return fetches_.size() < kIdleFetches;
   uint64_t bytes = 0;
-  size_t timely = 0;
-  for (const auto& [region, fetch] : fetches_) {
-    bytes += min(index_.regions()[region].bytes, kBlobChunkBytes);
-    timely += size_t{now - fetch.since < kOverdue};
-  }
-  if (now < previewing_until_ && timely >= kFetchesDuringAPreview) return false;
+  for (const auto& entry : fetches_)
+    bytes += min(index_.regions()[entry.first].bytes, kBlobChunkBytes);
   return fetches_.size() < kLeastFetches ||
          (fetches_.size() < kMostFetches && bytes < context_.budget.sending);
 }
 
 void Replicator::buy() {
+  policy_.set_idle(is_idle());
+  const PlannedScenes::Scene* plan = planned_.find(index_.id().hex());
+  if (plan == nullptr || plan->suppliers->size() != servers_->size()) return;
+  const ServerTable& suppliers = *plan->suppliers;
   const auto can_fetch = [&](uint32_t region) {
-    return std::ranges::count(fetches_, (*servers_)[region], [](const auto& entry) {
-             return entry.second.server;
-           }) < kMostFetchesFromAServer;
+    const auto supplier_of = [](const auto& entry) { return entry.second; };
+    return std::ranges::count(fetches_, suppliers[region], supplier_of) < kMostFetchesFromASupplier;
   };
   while (may_fetch_more()) {
     const auto purchase = policy_.next(room(), can_fetch);
     if (!purchase) return;
     const uint32_t region = purchase->region;
-    const Address* server = context_.cluster.address_of((*servers_)[region]);
-    if (server == nullptr) continue;
+    BlobFetcher::Sources holders;
+    for (const WorkerNumber holder : {suppliers[region], (*servers_)[region]}) {
+      const Address* address = context_.cluster.address_of(holder);
+      if (address != nullptr && std::ranges::count(holders, *address) == 0)
+        holders.push_back(*address);
+    }
+    if (holders.empty()) continue;
     replica_cache_.reserve(region);
     for (const uint32_t displaced : purchase->displaced) drop(displaced);
-    fetches_[region] = {(*servers_)[region], context_.runtime.now()};
-    fetch_replica(context_, fetcher_, scene_, replica_cache_, region, *server,
+    fetches_[region] = suppliers[region];
+    fetch_replica(context_, fetcher_, scene_, replica_cache_, region, std::move(holders),
                   lifetime_.guard([this, region](FetchedReplica fetched) {
                     finish(region, std::move(fetched));
                   }));
