@@ -1,6 +1,6 @@
 # The light cache
 
-**Topic:** The kernel. **Question:** How does an interior get clean several times sooner, with equal bits on any farm? **Answer:** Paths end in a table that an ordinary film of one sample trains. **Key number:** KEY
+**Topic:** Shading and lights. **Question:** How does an interior get clean several times sooner, with equal bits on any farm? **Answer:** Paths end in a table that an ordinary film of one sample trains. **Key number:** KEY
 
 **Decision:** `light_cache` is an option of a shot, and is off by default. **Date:** 2027-01-10. **Status:** in use. The farm's side is in [job-stages](job-stages.md).
 
