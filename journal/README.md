@@ -58,6 +58,7 @@ the commits that it cites.
 | [admission](admission.md) | Whose job is refused when the farm is full? | An artist may take more only while holding less than is free. | One artist gets half of the queue at most |
 | [drafts-beside-a-final](drafts-beside-a-final.md) † | Why was a draft slow beside a final? | Replicas followed the final's rays. They now follow the first job in line. | Five small jobs in 10 to 12 s, down from 14 to 15 |
 | [fair-share](fair-share.md) † | In what order do artists' jobs run? | By fair queueing, with a head start for a job that is near its goal. | First previews in 1.1 s at p95, down from 26.3 |
+| [host-scenes](host-scenes.md) | How does a frame keep the workers' replicas and hits when a light is edited in the source file? | The leader traces it on the oldest scene that differs only in its shots. | One field in a scene's record, and none in a job's |
 | [job-stages](job-stages.md) | How does a job trace more than one film? | In stages, one at a time. A stage has its own number on the workers, and no record. | A first picture after 0.3 s in place of 9.1 s, on 48 simulated workers that start cold |
 | [overloaded-farm-symptoms](overloaded-farm-symptoms.md) | Why were submits slow, and a job still, after a freeze? | A submit waited for a frozen worker, and now asks another. The job was queued behind thirty others. | 4 s at worst to acknowledge |
 | [sequences](sequences.md) | How does a farm render and write thousands of frames as one order? | A record of its own keeps three ordinary jobs in the queue, and a client inside the leader's process writes each file. | Workers are busy for 97% of a sequence of 2.5 s frames, in the simulator |
@@ -151,6 +152,7 @@ the commits that it cites.
 | [fog-as-an-object](fog-as-an-object.md) | Which render layer has the fog? | The one that shows the object `fog`. | Layers add up to the beauty, and had come to 1.79 times it |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |
+| [light-cache](light-cache.md) | How does an interior get clean several times sooner, with equal bits on any farm? | Paths end in a table that an ordinary film of one sample trains. | KEY |
 | [light-shaping](light-shaping.md) | How are IES profiles and gobos sampled? | The last node of the light tree weighs each spot by its true beam. | Noise of 0.04 under 169 downlights, down from 0.16 |
 | [light-tree](light-tree.md) | How is one light chosen from 100,000? | By a tree that weighs each cluster's mean light, and not a bound on it. | Noise of 0.22, down from 1.04 |
 | [linking](linking.md) | How are lights linked to objects, and objects hidden, with no bake? | By one filter in the hit test, and a light tree for each list of objects. | Under 1% more instructions in a shot that links nothing |
@@ -200,6 +202,7 @@ the commits that it cites.
 | [unread-controls](unread-controls.md) | Which of other renderers' controls are refused? | All that nothing has read, unless they are known to be harmless. | - |
 | [unread-inputs-and-schemas](unread-inputs-and-schemas.md) | How are a shader's unread inputs and a prim's unknown schemas found? | A network records what its readers ask for, and a test has a verdict on each of USD's schemas. | 1,877 of 2,357 public files render with no `--allow`, against 1,845 |
 | [up-axis](up-axis.md) | How do a shot's defaults follow a Z-up stage? | They are settled as the shot is laid, by an axis that the scene stores or implies. | - |
+| [usd-memos](usd-memos.md) | How does a push of a USD stage cost only what an edit changed? | It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. | KEYNUMBER |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [volumes](volumes.md) † | How is a grid cut among workers without changing a bit? | A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. | A cloud in 0.17 of Cycles' time |
 
@@ -263,6 +266,7 @@ the commits that it cites.
 | [the-studios-size](the-studios-size.md) | How long does a frame of 1.5 TB take? | What remains of the second run. | 6 to 7 s with new lights |
 | [verdicts](verdicts.md) | Which promises held when they were last checked? | Each has a verdict, or "not judged". | - |
 | [where-the-time-goes](where-the-time-goes.md) | How far is the main job from the hardware's limit, and why? | A warm frame takes 1.6 times its rendering, and a cold or closed one 2.6, because copies fill the ports. | 10.0 to 11.7 s for a new seed, against a limit of 7 |
+| [wide-beside-the-release](wide-beside-the-release.md) | What do early copies, work sized in seconds, the light cache and the faster caster gain together on a real network? | The runs have not been made yet. | none |
 | [wide-runs](wide-runs.md) | How fast is the main job on 400 workers, beside 50a9a74? | Every run on real machines is listed. | – |
 
 <!-- The end of what it writes. -->

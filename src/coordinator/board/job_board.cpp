@@ -331,6 +331,9 @@ bool JobBoard::is_presumed_stored(const pb::BlobRef& image) const {
 void JobBoard::review_storage(BlobCopier& copier) {
   expire();
   list_.review();
+  for (const auto& [number, job] : open_.jobs()) {
+    if (job->is_tracing()) shots_.hasten(job->record(), copier);
+  }
   shots_.review(copier, std::bind_front(&JobBoard::is_unfinished, this), [this](uint32_t number) {
     if (const auto job = jobs_.find(number); job != jobs_.end())
       job->second.set_loss(shots_.loss_of(job->second.record()));
@@ -343,7 +346,7 @@ void JobBoard::review() {
     if (job->image().returns_to_the_workers(job->needs_tracing())) list_.add(job->id());
     if (job->needs_tracing() && job->is_of_this_version() && !job->room().yields_its_scene &&
         (job->has_ended() || !job->record().paused()))
-      library_.scenes().at(job->record().scene()).demand();
+      job->host().demand();
   }
   scheduler_.review(open_.jobs());
   review_in_turn(true, kTracedTilesPerTick, traced_cursor_);

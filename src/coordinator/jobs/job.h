@@ -39,7 +39,6 @@ class Job : public RecordedJob {
 
   const KeptImage& image() const { return image_; }
   KeptImage& image() { return image_; }
-  const HeldScene& scene() const { return scene_; }
   const Stage& frame() const { return *frame_; }
   // The stage that is being traced, or else the frame.
   const Stage& stage() const;
@@ -154,7 +153,6 @@ class Job : public RecordedJob {
 
   const Membership& membership_;
   const BlobDirectory& directory_;
-  const HeldScene& scene_;
   const BlobHold blobs_;
   BlobHold light_cache_;
   std::function<void()> on_light_cache_ = [] {};

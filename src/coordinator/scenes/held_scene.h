@@ -4,6 +4,7 @@
 
 #include "coordinator/blobs/blob_directory.h"
 #include "coordinator/scenes/footprint.h"
+#include "coordinator/scenes/heat_map.h"
 #include "coordinator/scenes/hot_region_balancer.h"
 #include "coordinator/scenes/region_copies.h"
 #include "coordinator/scenes/store_check.h"
@@ -32,7 +33,7 @@ class HeldScene {
   void require_readable() const;  // Throws BadInput.
 
   void hear(WorkerNumber worker, const pb::SceneReport& report);
-  void hear(WorkerNumber worker, const pb::Traffic& traffic) { balancer_.hear(worker, traffic); }
+  void hear(WorkerNumber worker, const pb::Traffic& traffic);
   void forget_worker(WorkerNumber worker);
   // Chooses servers, replaces lost holders, gives new workers their share, and notices when the
   // scene is fully copied. Returns about how many regions it looked at.
@@ -45,6 +46,10 @@ class HeldScene {
   // Gives the index and images to the workers that have room. Returns how many it looked at.
   size_t review_common_blobs(const BlobDirectory& directory);
   bool is_traced() const { return traced_; }
+  // The scene on which its jobs are traced (hosts.h), and the plan's revision when that was chosen.
+  HeldScene& host() const { return *host_; }
+  uint64_t host_revision() const { return host_revision_; }
+  void set_host(HeldScene& host);
 
   // Replaces holders that are down without the usual wait, because a client is here with the blobs.
   // Returns false if some region has nowhere to be copied to.
@@ -52,8 +57,10 @@ class HeldScene {
   // Moves the scene to the state COPYING, from which `review` moves it on to HELD.
   void await_copies();
   void set_traced(bool traced);
+  // Tells the workers which regions are hot, if that is due. `is_expected` is as in pb::SceneHeat.
+  void review_heat(bool is_farm_idle, bool is_expected);
   // Sets the view of the scene's first job in the lineup.
-  void set_view(const std::string& view) { balancer_.set_view(view); }
+  void set_view(const std::string& view);
   // Until this is called the scene's blobs cannot be told from garbage, so only shots are
   // collected.
   void hold_blobs(const SceneIndex& index);
@@ -103,6 +110,7 @@ class HeldScene {
   uint64_t first_revision() const { return first_revision_; }
 
   const pb::SceneRecord& record() const { return record_; }
+  const std::string& id() const { return record_.index().id(); }
   const Placement& placement() const { return copies_.placement(); }
   const Holders& holders(uint32_t region) const { return copies_.placement()[region]; }
   // Returns the region's holders that are up and have all its blobs.
@@ -192,10 +200,16 @@ class HeldScene {
   std::set<WorkerNumber> with_common_;
 
   ServerTableLog server_log_;
+  ServerTableLog supplier_log_;
   uint64_t servers_revision_ = 0;
   HotRegionBalancer balancer_;
   uint64_t assignments_revision_ = 0;  // Zero until there is a plan.
   bool has_ready_assignee_ = false;
+  HeatMap heat_;
+  std::string view_;
+  uint64_t heat_revision_ = 0;
+  std::optional<Instant> heat_saved_at_;
+  bool is_expected_ = false;
   uint32_t common_copies_ = 0;
   uint32_t staying_common_copies_ = 0;
   Instant last_reported_;  // When it last lacked no report.
@@ -208,6 +222,8 @@ class HeldScene {
   size_t searched_ = 0;  // How many of the lost regions the present search has looked for.
   bool traced_ = false;
   bool is_readable_ = true;
+  HeldScene* host_ = this;
+  uint64_t host_revision_ = 0;
 
   BlobHold blobs_;
   BlobHold unread_blobs_;

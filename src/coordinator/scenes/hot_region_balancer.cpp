@@ -4,8 +4,6 @@
 #include <numeric>
 #include <set>
 
-#include "protocol/replica_price.h"
-
 namespace ferry {
 namespace {
 
@@ -23,7 +21,7 @@ constexpr uint64_t kAssignedShare = 3;
 // A region is assigned once its rays would pay for a copy, and until they fall to an eighth of
 // that.
 double warm_rays(const HotRegionBalancer::Farm& farm) {
-  return static_cast<double>(farm.region_bytes) / kRentBytes;
+  return static_cast<double>(farm.region_bytes) / farm.rent_bytes;
 }
 
 }  // namespace

@@ -15,7 +15,6 @@ namespace {
 
 constexpr Duration kStep = 50ms;
 constexpr Duration kLongestRound = 600s;
-constexpr Duration kPauseBetweenRounds = 2s;
 constexpr Duration kPauseBetweenDrafts = 1s;
 constexpr uint32_t kSamplesBesideDrafts = 256;
 constexpr Duration kLinkOutage = 100ms;
@@ -45,8 +44,9 @@ class LoadSimulation {
  public:
   LoadSimulation(const LoadScenario& load, bool verbose)
       : load_(load),
-        subject_(load.harbor_bytes > 0 ? traced_harbor(load.harbor_bytes, load.is_production)
-                                       : modelled_harbor(load.has_textures)),
+        subject_(load.harbor_bytes > 0
+                     ? traced_harbor(load.harbor_bytes, load.is_production, load.region_scale)
+                     : modelled_harbor(load.has_textures)),
         scenario_(farm_for(load)),
         timeline_(load.seed, verbose),
         packets_(timeline_, kPacketLatency, load.ports.value_or(PortCosts{})),
@@ -61,6 +61,11 @@ class LoadSimulation {
                                     work_[job_number(job.id)][&machine]);
       };
     }
+    const double rent_bytes = kRentBytes / subject_.region_scale;
+    farm_.configure = [=](CoordinatorOptions& options) {
+      options.replicas.rent_bytes = rent_bytes;
+    };
+    farm_.configure_worker = [=](WorkerOptions& options) { options.rent_bytes = rent_bytes; };
     if (load.ports) use_packets();
   }
 
@@ -73,7 +78,7 @@ class LoadSimulation {
       return reports_;
     }
     for (const std::string& round : load_.rounds) {
-      pass(kPauseBetweenRounds);
+      pass(1s * load_.pause_seconds);
       run_round(round, &round == &load_.rounds.back() ? load_.fault : LoadScenario::Fault::kNone);
     }
     if (load_.drafts.count > 0) run_drafts();
@@ -180,14 +185,17 @@ class LoadSimulation {
     if (view == "relit" && last_final_) {
       move_lights(*last_final_);
     } else {
-      last_final_ = shot_of(view, load_.width, load_.height, samples, next_seed_++);
+      const size_t slash = view.find('/');
+      const int divisor = slash == view.npos ? 1 : max(std::stoi(view.substr(slash + 1)), 1);
+      last_final_ = shot_of(view.substr(0, slash), load_.width / divisor, load_.height / divisor,
+                            samples, next_seed_++);
     }
     return submit(*last_final_, fmt::format("artist{}", last_final_->seed));
   }
 
   void run_drafts() {
     const LoadScenario::Drafts& drafts = load_.drafts;
-    pass(kPauseBetweenRounds);
+    pass(1s * load_.pause_seconds);
     for (const std::string& view : views_of(drafts.beside))
       submit_final(view, kSamplesBesideDrafts);
     const std::string view = views_of(load_.rounds.front()).front();
@@ -277,6 +285,8 @@ class LoadSimulation {
     report.cache_seconds = max(info.trained_at() - info.submitted_at(), 0.0);
     if (report.cache_seconds > 0) report.handover_seconds = handover_seconds(job);
     report.preview_seconds = info.previewed_at() - info.submitted_at();
+    if (nearly_started_at_.contains(job))
+      report.tail_seconds = report.seconds - seconds(nearly_started_at_.at(job) - start);
     report.hops_a_path =
         static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
     report.share_traced_again = paths_started(job) / static_cast<double>(info.paths()) - 1;
@@ -303,9 +313,10 @@ class LoadSimulation {
       longest = max(longest, machine->running->worker->queued_ray_bytes());
     longest_queue_ = max(longest_queue_, longest);
     const double started = paths_started(job) / load_.width / load_.height / load_.samples;
-    timeline_.log("load", "{:.2f} s: {:.1f}% started, {:.0f} s of work, longest queue {}",
+    timeline_.log("load", "{:.2f} s: {:.1f}% started, {:.2f} s of work, longest queue {}",
                   seconds(timeline_.now() - start), 100 * started, busy_seconds(),
                   format_size(longest));
+    if (started >= 0.95) nearly_started_at_.try_emplace(job, timeline_.now());
     if (started > load_.fault_at) {
       strike(fault);
       fault = LoadScenario::Fault::kNone;
@@ -324,9 +335,15 @@ class LoadSimulation {
         for (auto& [machine, work] : work_.rbegin()->second) work.meets_impossible_rays = true;
         return;
       case LoadScenario::Fault::kLoseHottestMachine:
+      case LoadScenario::Fault::kFreezeHottestMachine:
         const std::string domain = hottest_worker().domain;
         for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) {
-          if (machine->domain == domain) farm_.lose(*machine);
+          if (machine->domain != domain) continue;
+          if (fault == LoadScenario::Fault::kLoseHottestMachine) {
+            farm_.lose(*machine);
+          } else {
+            machine->running->process.pause();
+          }
         }
     }
   }
@@ -365,6 +382,7 @@ class LoadSimulation {
   const Subject subject_;
   const Scenario scenario_;
   std::map<uint32_t, std::map<const Machine*, TracedWork>> work_;  // By job.
+  std::map<uint32_t, Time> nearly_started_at_;
   Sightings sightings_;
   Timeline timeline_;
   RandomStream random_ = timeline_.story_stream("finals");

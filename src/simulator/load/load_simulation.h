@@ -15,7 +15,14 @@ namespace ferry::simulator {
 // their compute turns, messages and loops take CPU time. The tracing and TCP are models, so a
 // run shows idleness, retries and queues, and says nothing of pixels or disks.
 struct LoadScenario {
-  enum class Fault { kNone, kLoseHottestMachine, kLoseLeader, kBreakLinks, kDamageScene };
+  enum class Fault {
+    kNone,
+    kLoseHottestMachine,
+    kFreezeHottestMachine,
+    kLoseLeader,
+    kBreakLinks,
+    kDamageScene
+  };
 
   uint64_t seed = 1;
   uint32_t workers = 400;
@@ -33,6 +40,8 @@ struct LoadScenario {
   // bytes and steps are then the real kernel's, but only small frames can be afforded.
   uint64_t harbor_bytes = 0;
   bool is_production = false;  // Whether that harbor has fur, skin and smoke.
+  // Each of its regions costs as much to copy as one that is so many times as big.
+  uint32_t region_scale = 1;
 
   uint32_t width = 3840;
   uint32_t height = 2160;
@@ -41,7 +50,9 @@ struct LoadScenario {
   bool clamps = false;        // Whether the shots keep their clamp.
   bool has_light_caches = false;
   // The rounds follow one another. The views of a round, such as "aerial+market", run at once.
+  // A view such as "market/4" is a draft, with a quarter of the width and of the height.
   std::vector<std::string> rounds = {"waterfront", "waterfront"};
+  uint32_t pause_seconds = 2;  // Before each round.
 
   // It strikes in the last round, when this share of the first frame's paths have been started.
   Fault fault = Fault::kNone;
@@ -71,6 +82,7 @@ struct FrameReport {
   // From the training's last ray to the frame's first, on the worker that began last.
   double handover_seconds = 0;
   double preview_seconds = 0;
+  double tail_seconds = 0;  // From when 95% of its paths had been started.
   uint64_t paths = 0;
   double hops_a_path = 0;
   // These three are what the tracers did, whatever the roles report.

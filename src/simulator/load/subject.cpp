@@ -16,18 +16,19 @@ constexpr double kCastStepMicroseconds = 0.02;
 // A model's rays and results have no light, direction or hit, which real ones spend bytes on.
 constexpr double kRealBatchOverModels = 1.5;
 
-// A reply that carries one of the model's regions stands for a much longer one.
-size_t modelled_size(ByteView message) {
+// A reply that carries a region stands for one that is `region_scale` times as long.
+size_t modelled_size(uint32_t region_scale, double batch_scale, size_t most_region_bytes,
+                     ByteView message) {
   constexpr size_t kTrailerBytes = 9;
   if (message[message.size() - kTrailerBytes] == 1)
-    return static_cast<size_t>(static_cast<double>(message.size()) * kRealBatchOverModels);
+    return static_cast<size_t>(static_cast<double>(message.size()) * batch_scale);
   pb::Envelope envelope;
   const bool is_region =
-      message.size() > kKilobyte && message.size() < 2 * kModelRegionBytes &&
+      message.size() > kKilobyte && message.size() < most_region_bytes &&
       message[message.size() - kTrailerBytes] == 0 &&
       envelope.ParseFromArray(message.data(), static_cast<int>(message.size() - kTrailerBytes)) &&
       !envelope.response().data().empty();
-  return is_region ? message.size() * kRegionScale : message.size();
+  return is_region ? message.size() * region_scale : message.size();
 }
 
 // The real tracer, which charges its process for what it has counted.
@@ -77,10 +78,12 @@ std::shared_ptr<Tracer> make(const LoadedJob& job, WorkerNumber self, Process& p
 Subject modelled_harbor(bool has_textures) {
   return {has_textures ? textured_model_scene() : model_scene(),
           [](const std::string& view) { return TrafficModel::named(view).shot(); },
-          make<ModelTracer>, modelled_size};
+          make<ModelTracer>,
+          std::bind_front(modelled_size, kRegionScale, kRealBatchOverModels, 2 * kModelRegionBytes),
+          kRegionScale};
 }
 
-Subject traced_harbor(uint64_t bytes, bool is_production) {
+Subject traced_harbor(uint64_t bytes, bool is_production, uint32_t region_scale) {
   const auto scene = std::make_shared<const ToyScene>(
       bake_harbor({.size = bytes, .region_size = kTracedRegionBytes, .production = is_production}));
   const auto shot = [scene](const std::string& view) {
@@ -89,7 +92,8 @@ Subject traced_harbor(uint64_t bytes, bool is_production) {
     }
     throw BadInput("the harbor has no shot called '{}'", view);
   };
-  return {scene, shot, make<ChargedTracer>};
+  return {scene, shot, make<ChargedTracer>,
+          std::bind_front(modelled_size, region_scale, 1, 2 * kTracedRegionBytes), region_scale};
 }
 
 }  // namespace ferry::simulator

@@ -57,10 +57,13 @@ void JobLoader::apply(const pb::JobPlan& plan) {
       handed_on_[owner_of(job_number(plan.job()))] = *job;
     return forget_job(plan.job());
   }
-  if (find(plan.job()) != nullptr) return;
+  // The leader may move a job to another scene with the same body, and it is then loaded anew.
+  if (const Job* job = find(plan.job()); job != nullptr && job->plan.scene() == plan.scene())
+    return;
   // A malformed id is refused here, since a later review would have nobody to throw to.
   for (const pb::BlobRef& blob : blobs_of(plan)) blob_id(blob);
   Job& job = jobs_[job_number(plan.job())] = {plan, {plan.job()}};
+  job.loaded.frame_paths = plan.frame_paths();
   job.plan.clear_tiles();
   job.plan.clear_shot_text();
   const ByteView text = bytes_of(plan.shot_text());
@@ -94,8 +97,20 @@ void JobLoader::review() {
   broker_.set_job_demand(memory_demand());
   load_jobs();
   for (auto& [number, job] : jobs_) {
-    if (const auto* scene = scenes_.find(job.plan.scene())) job.loaded.servers = scene->servers;
+    if (const auto* scene = scenes_.find(job.plan.scene())) {
+      job.loaded.servers = scene->servers;
+      job.loaded.suppliers = scene->suppliers;
+    }
   }
+}
+
+// A loaded index takes up to twice the size of its blob.
+void JobLoader::expect(const std::string& id) {
+  const PlannedScenes::Scene* scene = scenes_.find(id);
+  if (scene == nullptr || !jobs_.empty() || memory_.find(id) || !memory_.is_half_empty()) return;
+  if (scene->is_too_large || scene->index.bytes() > context_.budget.scene / 8) return;
+  if (context_.blobs.has(blob_id(scene->index)) && !context_.cluster.is_drained())
+    load_scene(scene->index);
 }
 
 // The leader traces only what fits the smallest worker that was up at the time, and this one may

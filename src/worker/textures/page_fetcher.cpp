@@ -171,8 +171,14 @@ WorkerNumber PageFetcher::source_of(const Wanted& wanted) const {
 WorkerNumber PageFetcher::server_of(const Wanted& wanted) const {
   if (wanted.job == 0) return wanted.server;
   const LoadedJob* job = loader_.ready(wanted.job);
-  return job == nullptr ? kNoWorker
-                        : (*job->servers)[job->frame->scene->assets()[wanted.asset].home];
+  if (job == nullptr) return kNoWorker;
+  const SceneIndex::AssetRecord& texture = job->frame->scene->assets()[wanted.asset];
+  const WorkerNumber self = context_.cluster.number;
+  const WorkerNumber server = (*job->servers)[texture.home];
+  const WorkerNumber supplier = (*job->suppliers)[texture.home];
+  if (wanted.failures > 0 || server == self || context_.cluster.address_of(supplier) == nullptr)
+    return server;
+  return supplier == self || texture.asset.blob.low % 2 == 1 ? supplier : server;
 }
 
 bool PageFetcher::has_moved(const PageQueues::Call& call) const {
@@ -226,6 +232,7 @@ void PageFetcher::hear(const Asked& asked, const pb::Response& response) {
   const PageQueues::Call& call = asked.call;
   if (call.source.first != context_.cluster.number && loader_.is_planned(asked.job))
     stats_.counters(asked.job).texture_bytes += response.data().size();
+  if (call.source.first != context_.cluster.number) fetched_bytes_ += response.data().size();
   // A source that has gone is not asked again, so its pages need no pause.
   if (response.error().empty() || context_.cluster.address_of(call.source.first) == nullptr)
     return finish(call, response);

@@ -12,7 +12,8 @@
 namespace ferry {
 
 // Fetches the texture pages that parked hits wait for. A page comes from the server of the region
-// that its texture is stored with, which may be this worker, or, if that server is too busy,
+// that its texture is stored with, or for every other texture from that region's supplier. Either
+// may be this worker, and is called the page's server here. If it is too busy, the page comes
 // through the proxies of page_proxies.h. A page is requested once however many hits want it, and a
 // hit waits only for its own pages. Every hit becomes ready or is reported lost, unless its job
 // stops. A source that is busy or silent only delays hits: they are lost only if their page has
@@ -47,9 +48,17 @@ class PageFetcher {
   // Reports a source that has kept the job waiting for very long.
   void describe(uint32_t job, pb::JobReport& report) const;
 
+  void for_each_ticket(const auto& visit) const {
+    for (const auto& [page, wanted] : wanted_) {
+      for (const ParkedHit& hit : wanted.hits) visit(hit.ticket);
+    }
+    for (const ParkedHit& hit : ready_) visit(hit.ticket);
+  }
   size_t waiting_memory() const { return memory_; }
   size_t waiting_memory(uint32_t job) const;
   size_t waiting_hits() const { return hits_; }
+  // Of all the pages that it has had from peers.
+  uint64_t fetched_bytes() const { return fetched_bytes_; }
 
  private:
   struct Wanted {
@@ -101,6 +110,7 @@ class PageFetcher {
   std::deque<ParkedHit> ready_;
   std::map<WorkerNumber, Instant> declined_at_;  // When each server was last too busy.
   size_t waiting_peers_ = 0;
+  uint64_t fetched_bytes_ = 0;
   size_t hits_ = 0;
   size_t memory_ = 0;
   std::map<uint32_t, size_t> memory_by_job_;  // Only for those that have hits here.

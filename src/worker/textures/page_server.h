@@ -18,7 +18,9 @@ namespace ferry {
 //
 // Once it has sent more than its allowance of pages that it had sent before, it declines calls, and
 // their askers turn to proxies (page_proxies.h). Those cost a page that nobody else wants two more
-// hops, so otherwise it declines none. It also answers the calls that reach this worker as a proxy.
+// hops, so otherwise it declines none. Its allowance grows with what it fetches itself, since
+// proxies relieve nobody if all are as busy.
+// It also answers the calls that reach this worker as a proxy.
 class PageServer {
  public:
   PageServer(const WorkerContext& context, PageCache& cache, PageFetcher& fetcher)
@@ -62,6 +64,7 @@ class PageServer {
   PartialTextures* partial_ = nullptr;
   PageFetcher& fetcher_;
   Instant allowance_spent_until_;
+  uint64_t fetched_bytes_ = 0;  // The fetcher's count, when it was last added to the allowance.
   Instant last_declined_;
   std::deque<Call> waiting_;
   std::unordered_map<uint64_t, Call*> waiting_by_key_;

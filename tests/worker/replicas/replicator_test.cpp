@@ -23,7 +23,7 @@ class ReplicatorTest : public ::testing::Test {
 
   // Has rays need every region, which the workers from 2 on serve by turns. Those answer no call,
   // so this returns how many fetches have begun after `time`.
-  size_t fetches_from_silent_servers(WorkerNumber count, bool is_first_pass, Duration time) {
+  size_t fetches_from_silent_servers(WorkerNumber count, Duration time) {
     std::map<WorkerNumber, ClusterView::Peer> live = {{1, {WorkerParts::address_of(1)}}};
     for (WorkerNumber number = 2; number < 2 + count; ++number) {
       silent_.emplace_back(world_, number).process.pause();
@@ -38,8 +38,7 @@ class ReplicatorTest : public ::testing::Test {
     }
     worker_.serve_from(servers);
     for (; time > 0ms; time -= 50ms) {
-      worker_.replicators.find(scene_)->note(
-          {worker_.job(), true, *routes(), visits, {}, 1ms, 0, is_first_pass});
+      worker_.replicators.find(scene_)->note({worker_.job(), true, *routes(), visits, {}, 1ms, 0});
       world_.run_for(50ms);
     }
     assign(0, 2, true, 0ms);  // That publishes the replicas that are on their way.
@@ -54,6 +53,15 @@ class ReplicatorTest : public ::testing::Test {
     plan.add_ready(is_ready);
     worker_.replicators.apply(plan);
     world_.run_for(wait);
+  }
+
+  void hear_heat(uint32_t region, float visits) {
+    pb::SceneHeat heat;
+    heat.set_scene(scene_);
+    heat.mutable_heat()->add_regions(region);
+    heat.mutable_heat()->add_visits(visits);
+    worker_.replicators.apply(heat);
+    world_.run_for(1s);
   }
 
   World world_;
@@ -73,6 +81,36 @@ TEST_F(ReplicatorTest, CopiesARegionThatItsRaysOftenNeedAndThenKeepsThoseRays) {
   EXPECT_EQ(routes(), routes()) << "nothing has changed, so nothing is built again";
 }
 
+TEST_F(ReplicatorTest, CopiesWhatTheFarmForeseesAndTheLukewarmOnlyWhileIdle) {
+  hear_heat(3, 100'000);
+  hear_heat(4, 1);
+  EXPECT_NE(routes()->replicas[3], nullptr);
+  EXPECT_EQ(routes()->replicas[4], nullptr);
+  worker_.context.cluster.lineup.clear();
+  hear_heat(4, 1);
+  EXPECT_NE(routes()->replicas[4], nullptr);
+  EXPECT_EQ(routes()->replicas[5], nullptr);
+}
+
+TEST_F(ReplicatorTest, IgnoresHeatThatMakesNoSense) {
+  hear_heat(1'000'000, 100'000);
+  for (const float visits : {NAN, INFINITY, -1.0F}) hear_heat(3, visits);
+  EXPECT_TRUE(worker_.job().scene->replicas.empty());
+}
+
+TEST_F(ReplicatorTest, ReadsItsServedRegionsAheadOnlyWhileIdle) {
+  server_.trace(row_of_tiles(1, 1), {});
+  pb::SceneHeat heat;
+  heat.set_scene(scene_);
+  for (const bool is_idle : {false, true}) {
+    if (is_idle) server_.context.cluster.lineup.clear();
+    server_.replicators.apply(heat);
+    world_.run_for(5s);
+    for (uint32_t region = 0; region < server_.scene.index->regions().size(); ++region)
+      EXPECT_EQ(server_.job().scene->regions.is_resident(region), is_idle);
+  }
+}
+
 TEST_F(ReplicatorTest, DoesWithoutAReplicaThatCannotBeHad) {
   worker_.serve_all_from(2);  // Which does not run.
   visit({{3, 100'000}});
@@ -82,15 +120,7 @@ TEST_F(ReplicatorTest, DoesWithoutAReplicaThatCannotBeHad) {
 }
 
 TEST_F(ReplicatorTest, GivesASlowServerOnlyAFewOfItsFetches) {
-  EXPECT_EQ(fetches_from_silent_servers(2, false, 200ms), 8);
-}
-
-TEST_F(ReplicatorTest, FetchesLittleDuringAPreview) {
-  EXPECT_EQ(fetches_from_silent_servers(3, true, 200ms), 2);
-}
-
-TEST_F(ReplicatorTest, IsNotHeldUpByOverdueFetchesDuringAPreview) {
-  EXPECT_GE(fetches_from_silent_servers(3, true, 1s), 6);
+  EXPECT_EQ(fetches_from_silent_servers(2, 200ms), 8);
 }
 
 TEST_F(ReplicatorTest, CopiesWhatTheLeaderAssignsToIt) {
