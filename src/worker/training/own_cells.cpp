@@ -29,10 +29,11 @@ OwnCells::OwnCells(Runtime& runtime, TileStore& store, const pb::TrainingTiles& 
       room_of_a_lane_(room / lanes_.size()),
       lanes_left_(lanes_.size()),
       digests_(tiles_.size()) {
-  // Half of the room is for the runs, and half for the CellSums of some tiles, which may double.
+  // Three quarters of the room are for the runs, and the rest for the CellSums of some tiles, which
+  // may double. A merge takes half as much again for a moment, before any answer needs its room.
   const uint64_t tile_bytes = CellSums(CellLayout(shot_).sums_per_cell()).bytes_per_row() *
                               film_tiles(shot_.window()).rect(0).area();
-  tiles_at_once_ = clamp<size_t>(room_of_a_lane_ / 4 / tile_bytes, 1, kMostTilesAtOnce);
+  tiles_at_once_ = clamp<size_t>(room_of_a_lane_ / 8 / tile_bytes, 1, kMostTilesAtOnce);
   for (size_t i = 0; i < lanes_.size(); ++i)
     lanes_[i] = {i * tiles_.size() / lanes_.size(), (i + 1) * tiles_.size() / lanes_.size()};
 }
@@ -97,8 +98,8 @@ void OwnCells::add(Lane& lane, std::span<const TileStore::State> states) {
 
   uint64_t bytes = 0;
   for (const CellRun& run : lane.runs) bytes += run.bytes.size();
-  if (bytes < room_of_a_lane_ / 2 && (lane.next < lane.end || lane.runs.size() == 1)) return;
-  CellRun merged = merge_runs(lane.runs, layout.sums_per_cell(), {}, room_of_a_lane_ / 3);
+  if (bytes < room_of_a_lane_ / 4 * 3 && (lane.next < lane.end || lane.runs.size() == 1)) return;
+  CellRun merged = merge_runs(lane.runs, layout.sums_per_cell(), {}, room_of_a_lane_ / 2);
   lane.runs.clear();
   lane.runs.push_back(std::move(merged));
 }

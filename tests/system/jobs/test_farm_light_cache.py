@@ -6,6 +6,7 @@ import sys
 
 from farm import ALL_AOVS, FarmTest
 from harness import FERRY, ROOT, read_exr
+from sequences import SequenceTest
 from test_verify import swap_tiles
 
 sys.path.append(str(ROOT / "python"))
@@ -100,6 +101,16 @@ class Frames(CachedFarmTest):
         self.assertNotIn("training", job.info())
         job.save(self.folder / "out.exr")
         self.assert_same_image("out.exr", self.reference("baked", *frame))
+
+
+class Sequences(CachedFarmTest, SequenceTest):
+    def test_each_written_frame_has_its_own_cache(self):
+        self.start_with_harbor(3, outputs=self.outputs)
+        frame = ("baked", *self.cached(camera={"fov": {"keys": {"1": 50, "3": 60}}}), *SMALL)
+        self.deliver(*frame, frames="1-3")
+        self.assert_delivered(*frame, frames="1-3")
+        for path in self.outputs.glob("*/*.exr"):
+            self.assertEqual(read_exr(path).attributes["ferry:light_cache"], "on")
 
 
 class Verify(CachedFarmTest):

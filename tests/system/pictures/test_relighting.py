@@ -23,7 +23,7 @@ class Editor:
 
     def __init__(self, scene):
         self.scene = scene
-        self.shot = scene.shot | {"bounces": 5}
+        self.shot = scene.shot | {"bounces": 5, "light_cache_paths": 4096}
 
     def another_shot(self):
         one_of = self.scene.one_of
@@ -40,6 +40,8 @@ class Editor:
             "fog_is_an_object": one_of(False, True),
             "lacks_motion": one_of(False, True),
             "shutter_range": one_of((0, 1), (0.2, 0.6)),
+            "light_cache": one_of("on", "deep"),
+            "light_cache_paths": one_of(2048, 8192),
         }
 
     @staticmethod
@@ -78,6 +80,8 @@ class RelightingTest(FarmTest, MadeSceneTest):
     processors = 2
 
     def render_both(self, shot, *options):
+        if "light_cache" in shot:  # It refuses an expression that looks past its cut.
+            shot = shot | {"aovs": [name for name in shot.get("aovs", []) if not name.startswith("caustics")]}
         frame = ("cut", "--shot", self.write_shot(**shot))
         self.ferry("render", *frame, "--threads", 1, "-o", "reference.exr")
         return self.assert_farm_renders((*frame, *options), "reference.exr")
