@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxTracedJobs = 16;
 constexpr size_t kViewsWithCosts = 64;
+constexpr double kMostPathsOfADraft = 1 << 24;  // About 500 pilots.
 // To stop a job wastes work in hand, so another must deserve its room by this much more.
 constexpr double kClearlyAhead = FairShare::kHorizon / 3;
 // A job that has had less than this of each thread's time can be stopped at little loss.
@@ -153,13 +154,14 @@ void Scheduler::note_cost_of_view(const Job& job) {
                                              [](const auto& entry) { return entry.second.place; }));
 }
 
-// Its scene's cost is no evidence: one view's paths may cost twenty times another's, and a new view
-// waits for its regions and pages besides.
-bool Scheduler::is_known_to_be_brief(const Job& job) const {
-  const auto cost = view_costs_.find(job.frame().view());
+// One view's paths may cost twenty times another's, and a new view waits for its regions and pages
+// besides. So the scene's cost is trusted only for a draft, which a pilot would slow the most.
+bool Scheduler::is_too_brief_for_a_pilot(size_t place) const {
+  const Job& job = *line_[place];
   const auto paths = static_cast<double>(job.paths_to_train() + job.film().paths_left());
-  return cost != view_costs_.end() &&
-         cost->second.seconds * paths < FairShare::kBriefWork * threads();
+  const auto cost = view_costs_.find(job.frame().view());
+  if (cost == view_costs_.end()) return paths <= kMostPathsOfADraft && places_[place].is_brief;
+  return cost->second.seconds * paths < FairShare::kBriefWork * threads();
 }
 
 std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting) const {
@@ -270,7 +272,8 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
       job.set_tracing(false, waits.contains(number) ? waits.at(number) : no_room_at(place));
       continue;
     }
-    if (!job.is_tracing() && (!is_known_to_be_brief(job) || context_.options.pilots_small_frames))
+    if (!job.is_tracing() &&
+        (!is_too_brief_for_a_pilot(place) || context_.options.pilots_small_frames))
       job.offer_a_pilot();
     job.set_tracing(true, "");
     starts_.try_emplace(number, Start{job.accounts().effort().thread_seconds, job.headway()});

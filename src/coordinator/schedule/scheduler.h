@@ -42,7 +42,7 @@ class Scheduler {
   void line_up(const std::map<uint32_t, Job*>& jobs);
   void charge(const std::map<uint32_t, Job*>& jobs);
   void note_cost_of_view(const Job& job);
-  bool is_known_to_be_brief(const Job& job) const;
+  bool is_too_brief_for_a_pilot(size_t place) const;
   std::vector<Claim> claims_of(std::span<Job* const> wanting) const;
   double threads() const;
   double cost_of_a_path(const Job& job, double threads) const;

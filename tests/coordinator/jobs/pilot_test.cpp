@@ -110,6 +110,22 @@ TEST_F(PilotTest, GoesBeforeTheFramesThatAreRunning) {
   EXPECT_EQ(lineup_of(leader_).front(), pilot_number(2));
 }
 
+// By the usual cost of a path, either would take under a quarter of a second.
+TEST(Pilot, IsForAWorkingFrameOfANewViewOnALargeFarmButNotForADraft) {
+  for (const uint32_t height : {540, 1080}) {
+    LeaderParts leader;
+    for (const WorkerNumber worker : {0, 1, 2}) {
+      leader.workers.heartbeat(worker).mutable_worker()->set_threads(512);
+      leader.workers.heartbeat(worker).mutable_worker()->set_memory(64 * kGigabyte);
+      leader.workers.restart(worker);
+    }
+    leader.run_for(1s);
+    leader.add_job("ann", {.width = height * 16 / 9, .height = height, .samples = 16});
+    leader.run_for(1s);
+    EXPECT_THAT(lineup_of(leader), ElementsAre(height == 540 ? 1 : pilot_number(1)));
+  }
+}
+
 TEST(Pilot, IsOnlyForAFrameWithFarMorePixelsAndPaths) {
   for (const Shot& small :
        {Shot{.width = 400, .height = 400, .samples = 4096},
