@@ -34,6 +34,7 @@ the commits that it cites.
 | [packets-and-windows](packets-and-windows.md) | Why did links crawl on 400 workers? | They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. | A p99 delay of 0.7 s on one machine, down from 13.5 |
 | [page-proxies](page-proxies.md) | How do 400 workers get the pages of one texture? | Through caches on the relay grid, chosen by a hash. | A cold preview takes 10 s, down from 26 |
 | [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
+| [roll-call](roll-call.md) | When does a home start an attempt again? | When it has asked every worker, and none has its rays. | On busy disks a frame casts under 1.5 times its rays, down from 2.9 to 3.7 |
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
 | [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
 | [transport](transport.md) | When does a message leave, and by which link? | By one flush policy, over a relay grid 24 wide. | 1.5 M messages a frame on 400 workers, down from 2.5 M |
@@ -46,10 +47,12 @@ the commits that it cites.
 | [balance](balance.md) | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
 | [eager-replicas](eager-replicas.md) | How does a worker come to hold its whole view? | A region enters each machine once, and is bought sooner. | A modelled `market` makes 0.25 hops a path, down from 1.8 |
+| [large-films](large-films.md) | Why was a 16K frame on two workers traced at a fifth of the rate? | Each plan walked all of a worker's tiles; now it looks only at those that it changes. | 0.76 of an HD frame's rays a CPU second, up from 0.18 |
 | [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |
 | [new-views](new-views.md) | Why was a new view slow on 400 workers? | Rays queued at hot servers before any replica came. They now return home, and replicas use all free memory. | `aerial` in 18.8 s, down from 28.2 |
 | [replicas](replicas.md) | Who chooses the replicas of hot regions? | Each worker, by rent or buy. The leader assigns more where a server is still overloaded. | `market` in 5.8 s with assigned replicas, 22.3 s without |
 | [tunings](tunings.md) | Which figures steer batching, stealing, replicas and the order of jobs? | They are constants in the source, and this entry has them side by side. | - |
+| [work-in-seconds](work-in-seconds.md) | How large is a piece, and whom does an idle worker ask for one? | About 25 ms of work, cut when it is given out; its neighbours on the relay grid too. | A simulated warm `regatta` took 0.66 s, down from 0.73, and an uneven draft 0.27 s, down from 0.35 |
 
 ## Sharing the farm
 

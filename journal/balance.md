@@ -5,7 +5,7 @@
 **Decision.** Workers steal pieces from keepers that are behind, and a piece that is overdue is given
 out again. This entry calls those "lending" and "racing". Learned patches have since gone
 ([balancing-controllers.md](balancing-controllers.md)), and a thief now keeps to the same victims ([new-views.md](new-views.md)).
-**Date:** 2027-01-04, amended 2027-01-05. **Status:** in use.
+**Date:** 2027-01-04, amended 2027-01-05. **Status:** in use, but only a relieved worker's pieces are now raced ([roll-call.md](roll-call.md)).
 
 **Problem.** A tile's home was its keeper, fixed for the frame, and every home had as many tiles. On the
 standard harbor with replicas (9f13ab4, 16 spp) workers were idle for 19 to 37% of a warm outdoor frame,

@@ -4,7 +4,7 @@
 
 **Decision.** Whoever may have lost a message tells every home. A home then traces again only the unfinished *pixels* of those attempts that
 fall silent for a second.
-**Date:** 2027-01-05. **Status:** in use.
+**Date:** 2027-01-05. **Status:** in use, but a home now [asks](roll-call.md) before it takes silence for loss.
 
 ## The problem
 

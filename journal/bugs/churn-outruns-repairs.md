@@ -30,4 +30,6 @@ Real workers trace far more paths a second than these, so this may be only part 
 
 **Test.** `simulator.ConstantChurn.AtMostTriplesTheTimeOfAFrame`, which is marked as expected to fail. The frame must end once the churn does.
 
-**Next.** Let the hits that lack such a page wait too. Have a home open fewer pieces while losses keep coming.
+**With [roll calls](../roll-call.md)** that frame had 8% after 120 s, and 5.5 times its rays. Retries were twice its paths, so most of the waste is pieces that die with their homes or keepers. With no fault a piece takes 10 to 25 s there.
+
+**Next.** Let the hits that lack such a page wait too. Have a piece's finished pixels outlive its home and its keeper.

@@ -15,6 +15,8 @@ The flood gets what it leaves, and the check allows only twice as much. The floo
 
 It needs no fault. A frame of one tile with subsurface walks took 12 s on three idle workers, of which it filled under a third. Beside a flood it took 31 s, and the flood had six times its thread time.
 Each of its rays waits, at every hop, for the turns that are under way. Holding threads idle for it would mend the shares, at the cost of every other job, and has not been tried.
+To queue no turn of the flood's behind those that are running was tried, and changed nothing: the flood was 53 and 26 s ahead in the two tests, against 46 and 26. The small frame keeps about one thread of nine busy,
+so the check can hold only if most of the farm stands idle.
 
 **Test.** `simulator.LongPathsBesideAFlood.GetTheirArtistsShare` and `simulator.FewTilesBesideAFlood.GetTheirArtistsShare`, which are marked as expected to fail.
 The second stands for seed 2 of `simulator.Simulation.SharesTheFarmBesideAFlood`, which ended with this message at 98a71f27. That seed's job had eight tiles and only three bounces, did not rest, and gained a tenth of its samples in 55 s.

@@ -30,9 +30,9 @@ using enum Sighting;
 // showed. It does not replay that bug, which has a unit test or a scripted test of its own.
 
 TEST(Simulation, RendersWholeFramesWithoutFaults) {
-  expect_promises_kept({.faults = "none"}, 30,
-                       {kFrame, kPreview, kHop, kFetchedPage, kPageReferral, kSteal, kSpeculation,
-                        kRefusal, kCancel});
+  expect_promises_kept(
+      {.faults = "none"}, 30,
+      {kFrame, kPreview, kHop, kFetchedPage, kPageReferral, kSteal, kRefusal, kCancel});
 }
 
 TEST(Simulation, SurvivesLostWorkers) {
@@ -251,7 +251,7 @@ TEST(Simulation, KeepsThePromisesBesideAFloodThroughMixedFaults) {
 TEST(Simulation, ReturnsRaysThatASlowWorkerCannotTake) {
   expect_promises_kept(
       {.workers = 12, .faults = "slow-worker,pause-worker", .memory = kMegabyte / 2}, 24,
-      {kReturn, kShedding, kDeadline});
+      {kReturn, kShedding, kRetry, kSpeculation});
 }
 
 TEST(Simulation, GeneratesTheHarborThroughFaults) {

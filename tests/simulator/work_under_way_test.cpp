@@ -96,6 +96,7 @@ TEST_F(WorkUnderWay, IsNotAwaitedFromAStraggler) {
   const Artist& artist = begin_a_frame();
   worker(0).hardware.slowness = 200;
   EXPECT_TRUE(finishes(artist, 90s)) << "it takes 25 s with no straggler";
+  EXPECT_GT(sightings_[Sighting::kDeadline], 0U);
 }
 
 TEST_F(WorkUnderWay, IsCountedByExplainIfAPauseDiscardsIt) {

@@ -282,6 +282,24 @@ TEST_F(TileSchedulerTest, ATileThatLosesItsStateIsTracedAgainPastAUnitThatIsComm
   EXPECT_EQ(keeper_.keeper.progress(kScheduledJob, 0), 8);
 }
 
+TEST_F(TileSchedulerTest, AnAmendmentToALargePatchActsAtOnceThoughFewTilesAreReviewed) {
+  std::vector<uint32_t> tiles(10'000);
+  std::iota(tiles.begin(), tiles.end(), 0);
+  keeper_.trace({.width = 100 * kTileSide, .height = 100 * kTileSide, .samples = 1}, tiles);
+  pb::JobPlan plan;
+  plan.set_job(kScheduledJob);
+  plan.set_amends_tiles(true);
+  pb::TilePlan& last = *plan.add_tiles();
+  last.set_tile(tiles.back());
+  last.set_duty(pb::TilePlan::FIRST);
+  last.set_yield(pb::TilePlan::FINISH);
+  keeper_.keeper.apply(plan);
+  scheduler_.review();
+  EXPECT_TRUE(has_yielded());
+  EXPECT_EQ(scheduler_.paths_left(kScheduledJob), (tiles.size() - 1) * kTileSide * kTileSide);
+  EXPECT_LT(keeper_.keeper.take_tiles_to_review(kScheduledJob).size(), tiles.size() / 10);
+}
+
 TEST_F(TileSchedulerTest, GivesOutATileOnceThoughThePlanListsItTwice) {
   keeper_.trace(row_of_tiles(1, 1), {0, 0});
   EXPECT_TRUE(scheduler_.take(kScheduledJob));
