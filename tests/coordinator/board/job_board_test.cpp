@@ -75,7 +75,7 @@ TEST(JobBoard, OneArtistsShotsTakeOnlyHalfOfTheRoomInEtcd) {
 TEST(JobBoard, ADraftAndItsRefinementLeaveAQuarterOfTheRoomToOthers) {
   for (const auto& [tenths, fits] : {std::pair(3, true), std::pair(4, false)}) {
     LeaderParts leader;
-    leader.options.limits.image_bytes = 10 * kMegabyte;
+    leader.workers.options().limits.image_bytes = 10 * kMegabyte;
     leader.context.farm.raise_next_job(1);
     JobBoard board(leader.context, leader.membership, leader.directory, leader.library, {}, [] {});
     pb::JobRecord record = record_of({.width = 8, .height = 8}, leader);
