@@ -62,16 +62,34 @@ All are from `tests/simulator/sequences_test.cpp`, with the real roles on four s
 |---|---|
 | The workers' threads are busy, for one frame of 3.2 s | 45% |
 | The same for 30 such frames, when each file takes 1 s to write | 97%, at 2.5 s a frame |
-| The leader's heap in an animation of 1,500 frames, at 30% and at 90% | 1.5 and 1.8 MB |
-| Another artist's draft, alone and at its slowest beside that animation | 1.25 and 1.32 s |
+| The leader's heap in an animation of 10,000 frames, after it has led for 2,000 frames and for 7,000 | 1.67 and 1.79 MB |
+| Records in etcd meanwhile, at most | 60 |
+| A worker's disk, of which 4 MB was free for scenes, after 1,000 frames and after 8,000 | 1.3 and 1.6 MB |
+| Another artist's draft, alone and at its slowest beside that animation | 1.25 and 1.35 s |
+
+CI runs 1,500 frames, and `FERRY_SEQUENCE_FRAMES=10000` the rest, in 4,685 simulated seconds. In that run the client's pushes set the pace. Another test holds the outputs full until 512 scenes wait.
+The share of time was not measured on real machines.
+
+On a real farm of three workers, the trial's stage of 431 K triangles was delivered as 12 frames, with the leader and a worker killed during the last. After its animation update, 8 frames were unchanged and 4 were traced.
+The client took 3.6 CPU seconds to read and push each frame, changed or not, so for a stage and frames of a few seconds the client sets the pace.
 
 ## Wrong guesses
 
 - The first rule stopped a sequence eight scenes ahead whenever the disks were half full. On a farm that is merely well used, `--detach` would then have waited for nearly the whole render. It now goes by what the artist's frames hold against what is free.
+- The leader's heap was not level at first: it grew from 1.47 to 1.80 MB between 300 and 1,050 frames. `BlobHolds` remembered each freed blob for a day, and now forgets those of frames after five minutes.
 - The first random simulations showed a sequence that was `queued` with no reason, while its first frame was being read.
+
+## A long queue of plain jobs
+
+Three costs of a long queue were looked at with this work.
+
+- **A backlog's shots were restored one in each tick, in the order of their hashes.** Now the shots of the jobs that are traced go first, and small shots go 16 at a time. Of 3,000 jobs with a shot each, 318 end in the first half minute on a busy machine, where 7 to 12 did.
+- **A refinement could take 96% of the room for images,** because its draft was not counted. The draft now counts if the two would take over three quarters.
+- **A submit parsed the blob ids of every job.** Each job's charge is now kept. A submit and a tick still visit every job, so their cost is still linear in the queue.
 
 ## What is left
 
+- An unchanged frame of an animated stage is still read and baked, since only the bake gives its scene's id.
 - A sequence of PNGs in a bucket is always traced again. The object's metadata could hold the hallmark.
 - The `--ocio` options are refused, since the leader would have to run a studio's config.
 - Coordinators that are given different `--outputs` are not noticed.
