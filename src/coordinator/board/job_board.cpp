@@ -116,6 +116,10 @@ void JobBoard::put_on_board(const pb::JobRecord& record, const pb::CountsRecord&
                  .first->second;
   if (const auto old = jobs_.find(record.supersedes()); old != jobs_.end())
     old->second.set_next_try(record.number());
+  job.watch_light_cache([this, &job] {
+    shots_.add(job.intended());
+    on_new_job_();
+  });
   list_.add(job.id());
   if (job.is_open()) open_.use(job);
 }
@@ -152,7 +156,7 @@ Job& JobBoard::find(uint32_t number) {
 }
 
 Job& JobBoard::find_owner(uint32_t stage) {
-  return find(jobs_.contains(owner_of(stage)) ? owner_of(stage) : stage);
+  return find(is_a_pilot(stage) && jobs_.contains(owner_of(stage)) ? owner_of(stage) : stage);
 }
 
 uint32_t JobBoard::latest(uint32_t number) const {
@@ -342,7 +346,7 @@ void JobBoard::review() {
     if (job->image().returns_to_the_workers(job->needs_tracing())) list_.add(job->id());
     if (job->needs_tracing() && job->is_of_this_version() && !job->room().yields_its_scene &&
         (job->has_ended() || !job->record().paused()))
-      library_.scenes().at(job->record().scene()).demand();
+      job->host().demand();
   }
   scheduler_.review(open_.jobs());
   review_in_turn(true, kTracedTilesPerTick, traced_cursor_);
@@ -413,7 +417,7 @@ void JobBoard::forget(uint32_t number) {
   // A job that was restarted, or taken back from the workers, may share its key with a later one.
   const auto keyed = numbers_by_key_.find(record.request_key());
   if (keyed != numbers_by_key_.end() && keyed->second == number) numbers_by_key_.erase(keyed);
-  shots_.remove(record);
+  shots_.remove(jobs_.at(number).intended());
   list_.remove(jobs_.at(number).id());
   open_.forget(number);
   jobs_.erase(number);

@@ -2,7 +2,7 @@
 
 import {ask, complain, dismissComplaint} from './api.js';
 import {h} from './dom.js';
-import {duration, plural} from './format.js';
+import {duration, percent, plural} from './format.js';
 import {asErrand} from './moving.js';
 
 export const hasEnded = (job) => ['DONE', 'CANCELLED', 'FAILED'].includes(job.state);
@@ -27,9 +27,13 @@ export const framesOf = ({written, total, unchanged, failed}) =>
   `${written} of ${plural(total, 'frame')} written${unchanged > 0 ? ` (${unchanged} unchanged)` : ''}` +
   (failed > 0 ? `, ${failed} failed` : '');
 
-// Why the job waits or has ended, or else what its image lacks.
+// Why the job waits or has ended, or why it has no samples yet.
+export const reasonOf = (job) => job.reason ||
+  (job.state === 'RUNNING' && job.training !== undefined ? `training its light cache: ${percent(job.training)}` : '');
+
+// That, or else what its image lacks.
 export const remarkOn = (job) =>
-  job.reason || (job.short_of_copies && job.state !== 'CANCELLED' ? copiesOf(job) : '');
+  reasonOf(job) || (job.short_of_copies && job.state !== 'CANCELLED' ? copiesOf(job) : '');
 
 export function outlookOf(job) {
   if (job.state === 'DONE') return `took ${duration(job.ended_at - job.submitted_at)}`;

@@ -2,6 +2,7 @@
 
 #include "base/system/activity.h"
 #include "render/shade/collisions.h"
+#include "render/shade/cuts.h"
 #include "render/shade/motion_vectors.h"
 #include "render/shade/nested_glass.h"
 #include "render/shade/networks.h"
@@ -140,6 +141,7 @@ void Shader::shade(std::span<Landing> landings, KeptSurfaces* kept) {
     Packet packet(frame_, batch);
     through_media(packet, [&] { shade_sky(packet); });
   });
+  if (frame_.shot.is_training) std::ranges::for_each(landings, drop_light_before_cut);
 }
 
 Shader::Stage Shader::classify(Landing& landing, bool meets_a_light) const {
@@ -299,7 +301,8 @@ void Shader::shade_primitives(SurfaceHits& hits) {
           &surfaces);
   if (frame_.shot.aovs.has_motion()) add_motion_vectors(frame_, packet, primitives);
   if (kept_ == nullptr) return;
-  kept_->add(packet, packet.live && !glowing && !meeting_.met(),
+  const Mask cut = gather([&](int lane) { return packet.result(lane).is_cut; });
+  kept_->add(packet, packet.live && !glowing && !meeting_.met() && !cut,
              {point, surfaces_, surfaces.objects},
              frame_.objects.has_light_links() || frame_.has_unshaded_lights);
 }
@@ -331,9 +334,18 @@ void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& brick
                   -in_lane(packet.ray.direction, lane), collisions.objects[lane]);
   }
   if (frame_.shot.aovs.has_motion()) add_motion_vectors(frame_, packet, bricks);
+  const Mask shown = packet.live;
+  if (frame_.cells) {
+    const Cuts cuts(frame_, packet);
+    const Mask cut = cuts.at_collisions(collisions, unlinked_from(collisions.objects));
+    const Mask ended = frame_.shot.is_training ? false : cut;
+    for (const int lane : ended) packet.result(lane).next.reset();
+    cuts.go_past(cut);
+    packet.live = shown && !ended;
+  }
   for (const int lane : collisions.sample_lights(texturing_))
     packet.landings[lane]->reads = texturing_.reads_of(lane);
-  packet.live = packet.live || (met && !stopped);  // A holdout that is crossed leaves the fog.
+  packet.live = shown || (met && !stopped);  // A holdout that is crossed leaves the fog.
 }
 
 // A path goes on through panes after its last bounce, since light sampling leaves it a share of the
@@ -376,6 +388,7 @@ void Shader::add_emission(const Packet& packet, int lane, Rgb light,
 // For a landing of a ray from the camera.
 void Shader::add_first_hit(Landing& landing, Vec3d in_scene, Rgb albedo, Vec3f normal,
                            NameKey object) const {
+  if (frame_.shot.is_training) return;
   const Vec3d position =
       frame_.scene->origin() + (frame_.has_fine_rays ? in_scene : to_double(to_float(in_scene)));
   landing.scatter.first_hit = {albedo, normal,
@@ -424,15 +437,32 @@ Words Shader::unlinked_from(const PerLane<NameKey>& objects) const {
 // Casts the shadow rays and the next rays from `surfaces_`. Returns the lanes that lacked a page.
 Mask Shader::bounce(const Packet& packet, Mask lanes, const SurfacePoints& point,
                     const PerLane<NameKey>& objects, Mask glowing, const Surfaces* hit) {
-  const Vertices vertices(frame_, packet, lanes, point, surfaces_, unlinked_from(objects),
-                          unblocked_by(frame_, objects));
-  const Mask lacking = vertices.sample_lights(texturing_);
-  if (!samples_bsdfs_) return lacking;
-  if (const Mask entering = vertices.sample_bsdfs(glowing); any(entering)) {
-    FERRY_ASSERT(hit != nullptr);
-    Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, *hit});
+  const Words unlinked = unlinked_from(objects);
+  const auto cast_rays = [&](Mask from, const LearnedOdds* odds) {
+    const Vertices vertices(frame_, packet, from, point, surfaces_, unlinked,
+                            unblocked_by(frame_, objects));
+    const Mask lacking = vertices.sample_lights(texturing_, odds);
+    if (!samples_bsdfs_) return lacking;
+    if (const Mask entering = vertices.sample_bsdfs(glowing); any(entering)) {
+      FERRY_ASSERT(hit != nullptr);
+      Walks::begin(frame_, packet, entering, {point, *surfaces_.extras, *hit});
+    }
+    return lacking;
+  };
+  if (!frame_.cells) return cast_rays(lanes, nullptr);
+
+  const Cuts cuts(frame_, packet);
+  const Mask cut = cuts.at_surfaces(lanes, point, surfaces_, unlinked);
+  if (frame_.shot.is_training) {
+    const Mask probes = cuts.probes(lanes && !cut, point, surfaces_, unlinked);
+    const Mask lacking = cast_rays(lanes, nullptr);
+    cuts.go_past(cut);
+    for (const int lane : probes) packet.result(lane).next.reset();
+    return lacking;
   }
-  return lacking;
+  if (!any(lanes && !cut)) return false;
+  const LearnedOdds odds = cuts.odds_at(lanes && !cut, point, unlinked);
+  return cast_rays(lanes && !cut, any(odds.lanes) ? &odds : nullptr);
 }
 
 }  // namespace ferry

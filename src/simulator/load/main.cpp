@@ -10,14 +10,18 @@ namespace {
 
 void add_options(CLI::App& app, LoadScenario& load) {
   using enum LoadScenario::Fault;
-  const std::map<std::string, LoadScenario::Fault> faults = {{"none", kNone},
-                                                             {"lose-hottest", kLoseHottestMachine},
-                                                             {"lose-leader", kLoseLeader},
-                                                             {"break-links", kBreakLinks}};
+  const std::map<std::string, LoadScenario::Fault> faults = {
+      {"none", kNone},
+      {"lose-hottest", kLoseHottestMachine},
+      {"freeze-hottest", kFreezeHottestMachine},
+      {"lose-leader", kLoseLeader},
+      {"break-links", kBreakLinks}};
   app.option_defaults()->always_capture_default();
   app.add_option("rounds", load.rounds,
                  "Frames, one after another: waterfront, aerial, market, or relit for the last "
-                 "with its lights moved. Join with + those that are to run at once");
+                 "with its lights moved. Join with + those that are to run at once. VIEW/4 is a "
+                 "draft, a quarter as wide and as high");
+  app.add_option("--pause", load.pause_seconds, "The seconds before each round");
   app.add_option("--seed", load.seed);
   app.add_option("--workers", load.workers)->check(CLI::Range(1, 4096));
   app.add_option("--workers-per-machine", load.workers_per_machine)->check(CLI::Range(1, 128));
@@ -34,11 +38,15 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--harbor", load.harbor_bytes, "Really trace a harbor of this size, and its shots")
       ->transform(CLI::AsSizeValue(false));
   app.add_flag("--production", load.is_production, "Add fur, skin and smoke to that harbor");
+  app.add_option("--region-scale", load.region_scale,
+                 "Its regions stand for so many times their size")
+      ->check(CLI::Range(1, 512));
   app.add_option("--width", load.width);
   app.add_option("--height", load.height);
   app.add_option("--spp", load.samples);
   app.add_flag("--textures,!--no-textures", load.has_textures, "Whether the model has textures");
   app.add_flag("--clamp,!--no-clamp", load.clamps, "Whether the shots keep their clamp");
+  app.add_flag("--light-cache", load.has_light_caches, "Give the shots a light cache");
   app.add_option("--fault", load.fault, "What strikes the last round")
       ->transform(CLI::CheckedTransformer(faults));
   app.add_option("--at", load.fault_at, "The share of its paths that have been started by then");
@@ -54,13 +62,19 @@ void add_options(CLI::App& app, LoadScenario& load) {
 }
 
 void print(const std::vector<FrameReport>& reports, bool with_counters) {
-  fmt::print("{:<12}{:>9}{:>7}{:>9}{:>7}{:>7}{:>14}{:>15}\n", "VIEW", "SECONDS", "PILOT", "PREVIEW",
-             "IDLE", "HOPS", "TRACED AGAIN", "LONGEST QUEUE");
+  fmt::print("{:<12}{:>9}{:>7}{:>9}{:>6}{:>7}{:>7}{:>14}{:>15}\n", "VIEW", "SECONDS", "PILOT",
+             "PREVIEW", "TAIL", "IDLE", "HOPS", "TRACED AGAIN", "LONGEST QUEUE");
   for (const FrameReport& frame : reports) {
-    fmt::print("{:<12}{:9.2f}{:7.2f}{:9.2f}{:6.0f}%{:7.2f}{:13.2f}%{:>15}\n", frame.view,
-               frame.seconds, frame.pilot_seconds, frame.preview_seconds, 100 * frame.idle_share,
-               frame.hops_a_path, 100 * frame.share_traced_again,
+    fmt::print("{:<12}{:9.2f}{:7.2f}{:9.2f}{:6.2f}{:6.0f}%{:7.2f}{:13.2f}%{:>15}\n", frame.view,
+               frame.seconds, frame.pilot_seconds, frame.preview_seconds, frame.tail_seconds,
+               100 * frame.idle_share, frame.hops_a_path, 100 * frame.share_traced_again,
                format_size(frame.longest_queue_bytes));
+    if (frame.cache_seconds > 0) {
+      fmt::print(
+          "  Its light cache came after {:.2f} s. All workers had begun the frame {:.3f} s "
+          "after the training's last ray.\n",
+          frame.cache_seconds, frame.handover_seconds);
+    }
     if (with_counters) fmt::print("  {}\n", frame.counters.ShortDebugString());
   }
 }
@@ -83,6 +97,9 @@ void print_json(const std::vector<FrameReport>& reports) {
     frames.push_back({{"view", frame.view},
                       {"failure", frame.failure},
                       {"seconds", frame.seconds},
+                      {"cache_seconds", frame.cache_seconds},
+                      {"handover_seconds", frame.handover_seconds},
+                      {"preview_seconds", frame.preview_seconds},
                       {"idle_share", frame.idle_share},
                       {"share_traced_again", frame.share_traced_again},
                       {"paths", frame.paths},

@@ -15,6 +15,10 @@ namespace ferry {
 // (coordinator/scenes/hot_region_balancer.h). Replicas only save time: they are not durable copies,
 // and if one cannot be fetched, rays go to the region's server. Each loaded scene has a Replicator.
 //
+// The whole farm's visits count too (coordinator/scenes/heat_map.h), so a region may be copied
+// before any of this worker's rays has needed it. While the farm is idle, the Replicator also
+// copies regions that would not pay in mid-frame, and reads the served regions from the disk.
+//
 // Replicas are chosen mainly for the scene's first job in the lineup. Later jobs run when the first
 // is blocked on a congested server. If their rays counted in full, they would take over the cache
 // just then, and would hide the congestion from the leader.
@@ -29,7 +33,6 @@ class Replicator {
     std::span<const RegionVisits> retries;  // By incoming rays that had to leave again at once.
     Duration time;
     double guest_share;  // The part of `time` that went on rays from other workers.
-    bool is_first_pass = false;
   };
 
   Replicator(const WorkerContext& context, JobStats& stats, BlobFetcher& fetcher,
@@ -38,10 +41,15 @@ class Replicator {
   const std::shared_ptr<LoadedScene>& scene() const { return scene_; }
   void note(const Turn& turn);
 
+  // Takes over what this scene has in common with another, such as its last version: the replicas,
+  // which the two then share, and the counts of visits.
+  void inherit(const Replicator& other);
+  void review_soon();
   // Evicts the replicas for which there is no longer room.
   void trim();
 
   void apply(const pb::ReplicaAssignments& plan);
+  void apply(const pb::Heat& heat);
   // A worker whose links are congested has idle cores, and yet no room for other workers' rays. So
   // it reports those as dearer by `congestion`.
   void describe(pb::Heartbeat& heartbeat, double congestion);
@@ -50,19 +58,17 @@ class Replicator {
   std::optional<ByteView> find_blob(const BlobId& id) const { return replica_cache_.find_blob(id); }
 
  private:
-  struct Fetch {
-    WorkerNumber server;
-    Instant since;
-  };
-
   ReplicaSize room() const;
+  bool is_idle() const { return has_idle_heat_ && !context_.cluster.is_tracing(); }
+  void note_heat(const Turn& turn);
   void put_first(const LoadedJob& job);
-  void review_soon();
   void review();
+  bool follow_servers();
   uint64_t served_bytes_in_use() const;
   void publish();
   void evict();
   void drop(uint32_t region);
+  void read_ahead();
   bool may_fetch_more() const;
   void buy();
   void finish(uint32_t region, FetchedReplica fetched);
@@ -80,18 +86,23 @@ class Replicator {
   std::vector<uint32_t> assigned_;
   RouteOverrides route_overrides_;
   std::vector<uint64_t> traced_;  // The rays traced here, by region.
-  // This and the next two cover the time since the last report to the leader.
+  // This and the next five cover the time since the last report to the leader.
+  std::map<uint32_t, float> heat_;
+  bool is_forecast_ = false;
+  Duration work_{};
   VisitCounter forwarded_;
   Duration busy_{};
   Duration guest_time_{};
   uint32_t first_job_ = 0;
   std::string view_;  // The view of `first_job_`.
   uint64_t later_turns_ = 0;
+  bool has_idle_heat_ = false;  // The farm's heat has come, and no turn since.
+  // The served regions that are yet to be read ahead, the most visited last.
+  std::vector<uint32_t> unread_;
+  bool is_reading_ = false;
   bool changed_ = false;  // Whether there are changes to publish.
   Instant last_told_;
-  Instant first_job_since_;
-  Instant previewing_until_;
-  std::map<uint32_t, Fetch> fetches_;  // By region.
+  std::map<uint32_t, WorkerNumber> fetches_;  // The supplier of each region that is on its way.
   CoalescingTimer next_review_;
   Lifetime lifetime_;
 };

@@ -14,6 +14,8 @@ constexpr size_t kMaxPagesRead = 256;
 constexpr Duration kGathering = 4ms;
 // A holder's allowance is one budget for sending in this time, and it may all be spent at once.
 constexpr Duration kAllowancePeriod = 4s;
+// It may also send so many pages for each that it has fetched from a peer.
+constexpr uint64_t kSentForFetched = 2;
 
 std::vector<PageName> names_in(const pb::ReadPages& request) {
   std::vector<PageName> names;
@@ -85,17 +87,24 @@ bool PageServer::declines(std::span<const PageName> names) {
   // A proxy with a cache like this one would lose a call's first pages before its last had come.
   if (context_.budget.pages < kMaxPagesInACall * kMaxPageBytes) return false;
   const Instant now = context_.runtime.now();
+  const auto time_of = [&](uint64_t bytes) {
+    return kAllowancePeriod * static_cast<int64_t>(bytes) /
+           static_cast<int64_t>(context_.budget.sending);
+  };
+  const uint64_t earned = min(fetcher_.fetched_bytes() - fetched_bytes_, context_.budget.sending);
+  fetched_bytes_ = fetcher_.fetched_bytes();
+  allowance_spent_until_ =
+      std::max(allowance_spent_until_ - time_of(kSentForFetched * earned), now);
   if (allowance_spent_until_ - now > kAllowancePeriod) {
     if (now - last_declined_ > 1min)
       context_.runtime.info("many workers want its textures, so they pass them on to each other");
     last_declined_ = now;
     return true;
   }
-  int64_t bytes = 0;
+  uint64_t bytes = 0;
   for (const PageName& name : names)
     bytes += cache_.contains(name.texture, name.offset) ? name.bytes : 0;
-  allowance_spent_until_ = std::max(allowance_spent_until_, now) +
-                           kAllowancePeriod * bytes / static_cast<int64_t>(context_.budget.sending);
+  allowance_spent_until_ += time_of(bytes);
   return false;
 }
 
