@@ -11,11 +11,12 @@ SMALL = ("--resolution", "96x64", "--spp", 2)
 PATTERN = "sq10/beauty.####.exr"
 
 
-def write_walk(path: pathlib.Path, stops: dict) -> pathlib.Path:
+def write_walk(path: pathlib.Path, stops: dict, moves_the_camera=False) -> pathlib.Path:
     """A glTF file in which a triangle crosses a floor. `stops` has its place at some frames."""
+    node, z = (2, 5) if moves_the_camera else (0, 0)
     corners = [-1, -1, 0, 1, -1, 0, 0, 1, 0]
     times = [frame / 24 for frame in stops]
-    floats = corners + times + [value for x in stops.values() for value in (x, 0, 0)]
+    floats = corners + times + [value for x in stops.values() for value in (x, 0, z)]
     data = struct.pack(f"{len(floats)}f", *floats)
     views = [
         (0, 3, "VEC3", {"min": [-1, -1, 0], "max": [1, 1, 0]}),
@@ -23,7 +24,7 @@ def write_walk(path: pathlib.Path, stops: dict) -> pathlib.Path:
         (36 + 4 * len(stops), len(stops), "VEC3", {}),
     ]
     floor = {"mesh": 0, "translation": [0, 0, -1], "scale": [3, 3, 3]}
-    channel = {"sampler": 0, "target": {"node": 0, "path": "translation"}}
+    channel = {"sampler": 0, "target": {"node": node, "path": "translation"}}
     uri = "data:application/octet-stream;base64," + base64.b64encode(data).decode()
     path.write_text(json.dumps({
         "asset": {"version": "2.0"},

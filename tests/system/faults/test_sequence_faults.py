@@ -1,14 +1,15 @@
 """A sequence that was acknowledged ends with every file exact, whatever fails."""
 
+import json
 import os
 import shutil
 import subprocess
 import unittest.mock
 
-from harness import FERRY
+from harness import FERRY, read_exr
 from local_farm import wait_until
 from s3_server import S3Server
-from sequences import SMALL, SequenceTest
+from sequences import SMALL, SequenceTest, write_walk
 
 LONGER = ("--resolution", "160x96", "--spp", 16)
 
@@ -42,6 +43,25 @@ class Crashes(SequenceTest):
         self.assert_delivered(self.walk, *LONGER, frames="1-40")
         wait_until(lambda: len(self.status()["scenes"]) == 1, "the scenes to go")
         self.assertEqual(self.status()["room"]["jobs"], 0)
+
+    def test_frames_with_light_caches_and_one_body_outlive_a_worker_and_a_leader(self):
+        farm = self.start_writing_farm()
+        source = write_walk(self.folder / "dolly.gltf", {0: -1, 20: 1}, moves_the_camera=True)
+        shot = self.write("cached.json", json.dumps({"light_cache": "on", "light_cache_paths": 1 << 16}))
+        frame = (source, "--shot", shot, *LONGER)
+        self.outputs.rmdir()
+        number = self.send(*frame, frames="1-16")
+        self.outputs.mkdir()
+        self.await_written(number, 2)
+        farm.destroy(farm.processes("worker")[0])
+        self.await_written(number, 5)
+        farm.kill(farm.leader()[0])
+        self.ferry("wait", number)
+        self.assert_delivered(*frame, frames="1-16")
+        self.assertEqual(read_exr(self.outputs / "sq10/beauty.0016.exr").attributes["ferry:light_cache"], "on")
+        wait_until(lambda: len(self.status()["scenes"]) == 1, "the scenes to go")
+        self.assertEqual(self.deliver(*frame, frames="1-16")["unchanged"], 16)
+        self.assertEqual(self.deliver(*frame, "--light-cache", "off", frames="1-2")["unchanged"], 0)
 
     def test_it_goes_on_after_an_upgrade_that_changes_the_kernel(self):
         farm = self.start_writing_farm(2)
