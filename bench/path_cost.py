@@ -9,6 +9,7 @@ import concurrent.futures
 import contextlib
 import dataclasses
 import hashlib
+import os
 import pathlib
 import statistics
 import subprocess
@@ -49,7 +50,7 @@ def baked(build: pathlib.Path, scene: str, folder: pathlib.Path) -> pathlib.Path
         command = [ferry, "generate", "harbor", "--size", "2GB"]
         command += ["--production"] if scene == "production" else []
     output.parent.mkdir(parents=True, exist_ok=True)
-    subprocess.run([*command, "-o", output], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([*command, "-o", output], check=True, capture_output=True)
     return output
 
 
@@ -60,8 +61,9 @@ def trace(tracer: "subprocess.Popen[str]", tile: int) -> Tile:
     return Tile(float(seconds), int(paths), int(rays), sums)
 
 
-def take_turns(commands: list[list[str]], tiles: int, rounds: int) -> list[list[Tile]]:
-    """Returns the best run of each tile by each command."""
+def take_turns(commands: list[list[str]], tiles: int, rounds: int, core: int) -> list[list[Tile]]:
+    """Returns the best run of each tile by each command. All run on that core."""
+    os.sched_setaffinity(0, {core})  # That of this thread, which the programs inherit.
     with contextlib.ExitStack() as stack:
         tracers = [
             stack.enter_context(subprocess.Popen(each, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
@@ -98,9 +100,11 @@ def main() -> int:
         for shot in options.shots
     ]
     print("Microseconds a path in the first build, its rays, and each other build's speed over that.")
+    allowed = sorted(os.sched_getaffinity(0))
+    cores = [allowed[place * len(allowed) // len(commands)] for place in range(len(commands))]
     speeds, are_equal = [], True
     with concurrent.futures.ThreadPoolExecutor(options.jobs) as pool:
-        results = pool.map(lambda each: take_turns(each, options.tiles, options.rounds), commands)
+        results = pool.map(lambda own, core: take_turns(own, options.tiles, options.rounds, core), commands, cores)
         for shot, (first, *others) in zip(options.shots, results, strict=True):
             seconds, paths = sum(tile.seconds for tile in first), sum(tile.paths for tile in first)
             speeds.append([seconds / sum(tile.seconds for tile in other) for other in others])

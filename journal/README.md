@@ -122,6 +122,7 @@ the commits that it cites.
 |---|---|---|---|
 | [a-value-and-its-course](a-value-and-its-course.md) | Who decides a camera's or a light's motion? | Whoever sets its place. | - |
 | [beams](beams.md) | Can the camera rays of a pixel share their walk? | Yes: one beam lists what they may meet, and the one caster does the rest. | Casts take 0.94 to 0.98 of the time outdoors |
+| [curves-in-the-rounds](curves-in-the-rounds.md) | Does a tree of curves need a walk of its own? | No: its nodes and leaves go on the ray's one stack, and take their turns with all other steps. | Fur is 1.1 to 1.2 times as fast |
 | [exact-hits](exact-hits.md) | How is a hit the same on every machine? | By Ferry's own triangle test, which no tree can change. | No leak in 12 M rays, against Embree's 13,538 |
 | [fitted-top](fitted-top.md) | Why does a ray open twice as many nodes in the harbor as in the kitchen? | A build by area ignores the view. The top is now fitted to a sample of the rays. | A quarter to a half fewer nodes in a worker's patch; casts take 0.84 to 0.94 of the time |
 | [huge-pages](huge-pages.md) | Can regions use huge pages under a cap? | Yes, until the cache first evicts. | 1.05 times as fast on the kitchen |
@@ -135,7 +136,9 @@ the commits that it cites.
 | [nested-instances](nested-instances.md) | What does a forest cost? | A cut prototype may list instances, eight deep, and a ray carries one composed pose. | 10¹¹ leaves in 117 KB |
 | [one-tree](one-tree.md) † | Can one caster serve every ray, with no copy of the regions? | Yes: a small top over the regions where they lie. An absent region is a leaf. | No spare memory is needed; warm frames in one large process take 0.9 to 1.2 times as long |
 | [primitives](primitives.md) | How is a kind of primitive added? | Traversal and the bake are written for a list of kinds, with one `accept()`. | Under 1% more instructions, and 1.3% with a second kind |
+| [probing-instances](probing-instances.md) | Must a ray enter every instance whose box it crosses? | No: it is tested against the prototype's root first, in registers. | 1.23 to 1.29 times as fast in a forest of nests |
 | [regions-and-map](regions-and-map.md) † | How finely does the map describe a region? | With 16 tight boxes. | 2.5 MB for 6,400 regions |
+| [slivers](slivers.md) | Must a tree keep all of a long thin triangle's box? | No: its hits are defined to lie in 32 small boxes along it, and a region keeps only those. | 2.5 to 3.0 times as fast among wires, in 11% fewer bytes |
 | [wide-scenes](wide-scenes.md) | How do two places that are very far apart both keep their detail? | Meshes and lights are kept about anchors, and rays start between floats. | No wrong pixel at 4,000,000,000, against 7% to 23% at 4,000,000 before |
 
 ## Shading and lights
@@ -257,7 +260,8 @@ the commits that it cites.
 |---|---|---|---|
 | [baseline](baseline.md) † | Where did the untuned farm stand? | Imbalance cost most, and forwarding came second. | 3 to 24 times as long as one process |
 | [before-the-release](before-the-release.md) | What changed between the builds before the first release? | Every stored format, the protocol and the pixels. | - |
-| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.1 to 1.2 times Cycles 3.4 and 1.6 to 1.8 times 4.5, with every core busy |
+| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.1 to 1.2 times the paths of Cycles 3.4, and of 4.5 at its best setting |
+| [cheaper-paths](cheaper-paths.md) | Is a plain path 1.25 times as fast, on all kinds of scene? | No. Slivers, nests and fur have gained, and small scenes hardly at all. | 1.13 by the geometric mean, with the same pixels |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What have the fixes since d44ac740 cost? | Nothing that shows in a frame. Animated stages are read more slowly. | 30 to 50% more CPU to bake one |
 | [earlier-verdicts](earlier-verdicts.md) † | Which held up to d44ac740? | The first 112, with their evidence, and where the manual promised less. | - |
 | [harbor](harbor.md) † | What scene do the benchmarks use? | A generated city whose parts all have the same budget. | From 10 MB to 1.5 TB |

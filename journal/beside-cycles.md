@@ -1,9 +1,9 @@
 # Beside Cycles
 
-**Topic:** Measurements. **Question:** How fast is the kernel beside Cycles? **Answer:** Faster on the kitchen, with less noise. **Key number:** 1.1 to 1.2 times Cycles 3.4 and 1.6 to 1.8 times 4.5, with every core busy
+**Topic:** Measurements. **Question:** How fast is the kernel beside Cycles? **Answer:** Faster on the kitchen, with less noise. **Key number:** 1.1 to 1.2 times the paths of Cycles 3.4, and of 4.5 at its best setting
 
 **Finding.** Ferry's kernel traces the kitchen faster than Cycles on the same cores, and with less noise. With every core busy it does 1.1 to 1.2 times
-the paths of Cycles 3.4, where the aim was 1.4, and 1.6 to 1.8 times those of Cycles 4.5.
+the paths of Cycles 3.4, where the aim was 1.4, and about as much of Cycles 4.5 [at its best setting](#cycles-45-without-its-light-tree).
 **Date:** 2027-01-04. **Status:** current.
 
 The first target was 150,000 paths/s/core on the kitchen at 8 bounces, on a core where Cycles does about
@@ -139,3 +139,17 @@ The same machine ran `bench/equal_noise.py --threads 4` for two builds by turns,
 
 **Fur and motion miss the aim of a half,** and `motion` still fails the bench, which allows 1. **A path in fur takes 16 to 17% longer than before,** by the medians, and every run of the new build was slower
 than every run of the old. The cause is not known: no profile was taken.
+
+## Cycles 4.5 without its light tree
+
+**2027-01-10.** Every figure for 4.5 above is with its default light tree, which is a slow setting among a few lights. So the manual's "1.6 and 1.8 times" flattered Ferry.
+These are Cycles' CPU times for an equal error over Ferry's, from a study of 98a71f27 with frames 192 or 256 pixels wide, 48 samples, two seeds and two threads.
+
+| Cycles 4.5 with | Kitchen, two runs | Coffee | Cornell box |
+|---|---|---|---|
+| Its light tree | 1.88, 1.96 | 2.04 | 2.44 |
+| **No light tree** | **1.32, 1.30** | **1.47** | **1.55** |
+| The tree, and adaptive sampling | 1.90, 1.60 | 1.72 | 2.44 |
+| The tree, and guiding | 2.73, 2.21 | 3.60 | 4.59 |
+
+With the tree off, Ferry traced 1.15 to 1.17 times its paths a second. `bench/cycles.py` now runs 4.5 both ways. `bench/equal_noise.py` still leaves the tree on.

@@ -3,7 +3,7 @@
 **Topic:** Importing and baking. **Question:** How are hairs stored and hit? **Answer:** As straight segments with a hit in closed form, under boxes that turn and move with them. **Key number:** 352 bytes a moving hair; equal noise in 0.34 to 0.39 of Cycles' time
 
 **Decision.** A curve is baked into straight segments, which have an exact hit and a tree of their own. Its nodes turn to follow the hairs, and move with them.
-**Date:** 2027-01-08. **Status:** in use.
+**Date:** 2027-01-08. **Status:** in use. The caster now [walks the tree itself](curves-in-the-rounds.md), one box at a time.
 
 **The problem.** Curves were tubes of triangles: 1.3 to 4 KB a hair before it moved, shaded as felt. A hero has up to 9 million hairs, and a frame 100 million.
 

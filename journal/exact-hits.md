@@ -3,7 +3,7 @@
 **Topic:** Finding hits. **Question:** How is a hit the same on every machine? **Answer:** By Ferry's own triangle test, which no tree can change. **Key number:** No leak in 12 M rays, against Embree's 13,538
 
 **Decision.** Ferry has its own triangle test, whose result no tree, partition or CPU can change. It does not use Embree.
-**Date:** 2027-01-04. **Status:** in use.
+**Date:** 2027-01-04. **Status:** in use. A sliver has since gained [a fourth step](slivers.md).
 
 A ray must find the same hit however the scene is cut and whichever machine traces it, or two copies
 of a sample would differ and no ray could be traced again.

@@ -42,8 +42,10 @@ TEST(Slivers, PiecesHoldEveryPointAndLittleElse) {
     for (int probe = 0; probe < 60; ++probe) {
       const Vec3d on_edge = mix(to_double(p[probe % 3]), to_double(p[(probe + 1) % 3]),
                                 probe < 3 ? 0.0 : double{random.uniform()});
-      ASSERT_TRUE(std::ranges::any_of(
-          pieces, [&](const Box& piece) { return holds(piece, to_float(on_edge)); }));
+      const Vec3f point = to_float(
+          mix(on_edge, to_double(p[(probe + 2) % 3]), probe < 30 ? 0.0 : double{random.uniform()}));
+      ASSERT_TRUE(
+          std::ranges::any_of(pieces, [&](const Box& piece) { return holds(piece, point); }));
     }
   }
 }

@@ -2,7 +2,7 @@
 //
 // Most rays that cross an instance's box miss every child of its prototype's root. So a ray is
 // taken into the instance in registers, and nothing is stored until it has passed that node. See
-// journal/cheaper-paths.md.
+// journal/probing-instances.md.
 
 #include "geometry/instance_number.h"
 #include "render/cast/search.h"

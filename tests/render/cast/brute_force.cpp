@@ -1,5 +1,7 @@
 #include "brute_force.h"
 
+#include <gtest/gtest.h>
+
 #include <algorithm>
 
 #include "geometry/sliver.h"
@@ -108,9 +110,17 @@ std::optional<float> distance_to(const Ray& ray, const Triangle& p) {
   const Vec3d normal = cross(to_double(p[1]) - to_double(p[0]), to_double(p[2]) - to_double(p[0]));
   const auto to_plane = static_cast<float>(dot(to_double(p[0]) - to_double(ray.origin), normal) /
                                            dot(to_double(ray.direction), normal));
-  float t = std::isnan(to_plane) ? span->near : std::clamp(to_plane, span->near, span->far);
-  if (t > 0 && is_sliver(p)) t = moved_into_pieces(ray, p, t);
-  return t > 0 ? std::optional(t) : std::nullopt;
+  const float t = std::isnan(to_plane) ? span->near : std::clamp(to_plane, span->near, span->far);
+  if (!(t > 0)) return std::nullopt;
+  if (!is_sliver(p)) return t;
+  const float moved = moved_into_pieces(ray, p, t);
+  // The pieces are the caster's own, so this is what would find a hole in them.
+  const double size = length(to_double(own_box_of(p).extent()));
+  const double seen = std::abs(dot(normalize(to_double(ray.direction)), normal));
+  if (seen > 0x1p-32 * size * (size + length(to_double(p[0]) - to_double(ray.origin)))) {
+    EXPECT_EQ(moved, t) << "the ray is well off the sliver's plane";
+  }
+  return moved > 0 ? std::optional(moved) : std::nullopt;
 }
 
 // The chance that a cut-out is there: a blend of four texels of a repeating mask.

@@ -126,35 +126,45 @@ TEST_P(Hits, EqualBruteForceHoweverTheSceneIsCut) {
   EXPECT_GT(tied, kRays / 10) << "too few rays test the choice by id";
 }
 
-// The wires are few among the specks, so that regions are cut through them. Their corners are on a
-// grid, which puts many aimed rays exactly in their planes.
+// Every fourth ray lies exactly in a wire's plane, where its distance to that is 0/0. The wires are
+// few among the specks, so that regions are cut through them.
 TEST_P(Hits, OnLongWiresEqualBruteForceHoweverTheSceneIsCut) {
   constexpr uint32_t kWires = 30;
-  Mesh mesh{.id = 1, .material = std::make_shared<Material>()};
   const auto on_grid = [&] {
     const Vec3f far = to_float(random_direction(random_)) * 8.0f;
     return Vec3f{std::round(far.x), std::round(far.y), std::round(far.z)};
   };
+  Mesh mesh{.id = 1, .material = std::make_shared<Material>()};
+  std::vector<Vec3f> asides;
   for (uint32_t index = 0; index < 25 * kWires; ++index) {
     const bool is_wire = index < kWires;
-    const Vec3f start =
-        is_wire ? on_grid() : to_float(random_direction(random_)) * random_.uniform(1, 8);
+    const Vec3f start = on_grid() * (is_wire ? 1.0f : random_.uniform(0.1f, 1));
     const Vec3f end = start + on_grid() * (is_wire ? 1.0f : 0x1p-5f);
+    const Vec3f aside = asides.emplace_back(on_grid());
     mesh.positions.insert(mesh.positions.end(),
-                          {start, end, end + on_grid() / to_float(64U << index % 12)});
+                          {start, end, end + aside / to_float(64U << index % 12)});
     mesh.triangles.push_back({3 * index, 3 * index + 1, 3 * index + 2});
   }
-  const SourceScene scene{{transformed(mesh, setting_.transform())}};
+  const Transform transform = setting_.transform();
+  const auto in_plane_of = [&](size_t wire) {
+    const Vec3f start = mesh.positions[3 * wire], along = mesh.positions[3 * wire + 1] - start;
+    const Vec3f direction = along * (to_float(random_.below(15)) / 8 - 1) + asides[wire];
+    const Vec3f origin = start + along * (to_float(random_.below(17)) / 16) - direction * 2.0f;
+    return Ray{to_float(transform.point(to_double(origin))),
+               to_float(transform.vector(to_double(direction)))};
+  };
+  const SourceScene scene{{transformed(mesh, transform)}};
   const auto triangles = world_triangles(scene);
   const BruteForce brute_force(scene);
   std::list<Traced> cuts;
   for (const Cut& cut : {Cut{}, Cut{8 * kKilobyte}, Cut{kKilobyte}}) cuts.emplace_back(scene, cut);
 
   int on_wires = 0;
-  for (int number = 0; number < 20'000; ++number) {
+  for (int number = 0; number < 28'000; ++number) {
     const uint32_t wire = random_.below(kWires);
-    const Ray ray = aimed_ray(static_cast<Aim>(number % kAimCount), triangles[wire],
-                              3 * setting_.scale, random_);
+    const Ray ray = number % 4 == 0 ? in_plane_of(wire)
+                                    : aimed_ray(static_cast<Aim>(number % kAimCount),
+                                                triangles[wire], 3 * setting_.scale, random_);
     const BruteForce::Closest expected = brute_force.closest(ray);
     on_wires += expected.id == triangle_id(0, mesh.id, wire) ? 1 : 0;
     for (Traced& cut : cuts) {
