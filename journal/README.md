@@ -34,6 +34,7 @@ the commits that it cites.
 | [packets-and-windows](packets-and-windows.md) | Why did links crawl on 400 workers? | They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. | A p99 delay of 0.7 s on one machine, down from 13.5 |
 | [page-proxies](page-proxies.md) | How do 400 workers get the pages of one texture? | Through caches on the relay grid, chosen by a hash. | A cold preview takes 10 s, down from 26 |
 | [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
+| [roll-call](roll-call.md) | When does a home start an attempt again? | When it has asked every worker, and none has its rays. | On busy disks a frame casts under 1.5 times its rays, down from 2.9 to 3.7 |
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
 | [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
 | [transport](transport.md) | When does a message leave, and by which link? | By one flush policy, over a relay grid 24 wide. | 1.5 M messages a frame on 400 workers, down from 2.5 M |
@@ -46,10 +47,12 @@ the commits that it cites.
 | [balance](balance.md) | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
 | [eager-replicas](eager-replicas.md) | How does a worker come to hold its whole view? | A region enters each machine once, and is bought sooner. | A modelled `market` makes 0.25 hops a path, down from 1.8 |
+| [large-films](large-films.md) | Why was a 16K frame on two workers traced at a fifth of the rate? | Each plan walked all of a worker's tiles; now it looks only at those that it changes. | 0.76 of an HD frame's rays a CPU second, up from 0.18 |
 | [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |
 | [new-views](new-views.md) | Why was a new view slow on 400 workers? | Rays queued at hot servers before any replica came. They now return home, and replicas use all free memory. | `aerial` in 18.8 s, down from 28.2 |
 | [replicas](replicas.md) | Who chooses the replicas of hot regions? | Each worker, by rent or buy. The leader assigns more where a server is still overloaded. | `market` in 5.8 s with assigned replicas, 22.3 s without |
 | [tunings](tunings.md) | Which figures steer batching, stealing, replicas and the order of jobs? | They are constants in the source, and this entry has them side by side. | - |
+| [work-in-seconds](work-in-seconds.md) | How large is a piece, and whom does an idle worker ask for one? | About 25 ms of work, cut when it is given out; its neighbours on the relay grid too. | A simulated warm `regatta` took 0.66 s, down from 0.73, and an uneven draft 0.27 s, down from 0.35 |
 
 ## Sharing the farm
 
@@ -119,6 +122,7 @@ the commits that it cites.
 |---|---|---|---|
 | [a-value-and-its-course](a-value-and-its-course.md) | Who decides a camera's or a light's motion? | Whoever sets its place. | - |
 | [beams](beams.md) | Can the camera rays of a pixel share their walk? | Yes: one beam lists what they may meet, and the one caster does the rest. | Casts take 0.94 to 0.98 of the time outdoors |
+| [curves-in-the-rounds](curves-in-the-rounds.md) | Does a tree of curves need a walk of its own? | No: its nodes and leaves go on the ray's one stack, and take their turns with all other steps. | Fur is 1.1 to 1.2 times as fast |
 | [exact-hits](exact-hits.md) | How is a hit the same on every machine? | By Ferry's own triangle test, which no tree can change. | No leak in 12 M rays, against Embree's 13,538 |
 | [fitted-top](fitted-top.md) | Why does a ray open twice as many nodes in the harbor as in the kitchen? | A build by area ignores the view. The top is now fitted to a sample of the rays. | A quarter to a half fewer nodes in a worker's patch; casts take 0.84 to 0.94 of the time |
 | [huge-pages](huge-pages.md) | Can regions use huge pages under a cap? | Yes, until the cache first evicts. | 1.05 times as fast on the kitchen |
@@ -132,7 +136,9 @@ the commits that it cites.
 | [nested-instances](nested-instances.md) | What does a forest cost? | A cut prototype may list instances, eight deep, and a ray carries one composed pose. | 10¹¹ leaves in 117 KB |
 | [one-tree](one-tree.md) † | Can one caster serve every ray, with no copy of the regions? | Yes: a small top over the regions where they lie. An absent region is a leaf. | No spare memory is needed; warm frames in one large process take 0.9 to 1.2 times as long |
 | [primitives](primitives.md) | How is a kind of primitive added? | Traversal and the bake are written for a list of kinds, with one `accept()`. | Under 1% more instructions, and 1.3% with a second kind |
+| [probing-instances](probing-instances.md) | Must a ray enter every instance whose box it crosses? | No: it is tested against the prototype's root first, in registers. | 1.23 to 1.29 times as fast in a forest of nests |
 | [regions-and-map](regions-and-map.md) † | How finely does the map describe a region? | With 16 tight boxes. | 2.5 MB for 6,400 regions |
+| [slivers](slivers.md) | Must a tree keep all of a long thin triangle's box? | No: its hits are defined to lie in 32 small boxes along it, and a region keeps only those. | 2.5 to 3.0 times as fast among wires, in 11% fewer bytes |
 | [wide-scenes](wide-scenes.md) | How do two places that are very far apart both keep their detail? | Meshes and lights are kept about anchors, and rays start between floats. | No wrong pixel at 4,000,000,000, against 7% to 23% at 4,000,000 before |
 
 ## Shading and lights
@@ -254,7 +260,8 @@ the commits that it cites.
 |---|---|---|---|
 | [baseline](baseline.md) † | Where did the untuned farm stand? | Imbalance cost most, and forwarding came second. | 3 to 24 times as long as one process |
 | [before-the-release](before-the-release.md) | What changed between the builds before the first release? | Every stored format, the protocol and the pixels. | - |
-| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.1 to 1.2 times Cycles 3.4 and 1.6 to 1.8 times 4.5, with every core busy |
+| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.1 to 1.2 times the paths of Cycles 3.4, and of 4.5 at its best setting |
+| [cheaper-paths](cheaper-paths.md) | Is a plain path 1.25 times as fast, on all kinds of scene? | No. Slivers, nests and fur have gained, and small scenes hardly at all. | 1.13 by the geometric mean, with the same pixels |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What have the fixes since d44ac740 cost? | Nothing that shows in a frame. Animated stages are read more slowly. | 30 to 50% more CPU to bake one |
 | [earlier-verdicts](earlier-verdicts.md) † | Which held up to d44ac740? | The first 112, with their evidence, and where the manual promised less. | - |
 | [harbor](harbor.md) † | What scene do the benchmarks use? | A generated city whose parts all have the same budget. | From 10 MB to 1.5 TB |
