@@ -2,7 +2,9 @@
 
 **Topic:** Sharing the farm. **Question:** How does a job trace more than one film? **Answer:** In stages, one at a time. A stage has its own number on the workers, and no record. **Key number:** A first picture after 0.3 s in place of 9.1 s, on 48 simulated workers that start cold
 
-**Decision:** a job traces a list of stages in turn. The workers take each stage for a job of its own, and the rest of the leader sees only the job. **Date:** 2027-01-10. **Status:** in use for the pilot picture. The light cache and sequences are designed here, and not built.
+**Decision:** a job traces a list of stages in turn. The workers take each stage for a job of its own, and the rest of the leader sees only the job. **Date:** 2027-01-10. **Status:** in use.
+
+**Since this was written,** the light cache has been built on this seam ([light-cache-on-the-farm](light-cache-on-the-farm.md)). That entry also has the stages' shared lights, and the present rule for which frames get a pilot.
 
 ## The problem
 

@@ -355,7 +355,9 @@ void JobLoader::build_frame(Job& job, const std::shared_ptr<LoadedScene>& scene)
       if (!is_a_frame(job_number(plan.job())))
         common = given ? given : std::make_shared<const Common>(Common{whole, core});
       Shot shot = shot_of_stage(plan, std::move(whole));
-      const ViewKey view = view_key(plan.artist(), index->id(), shot);
+      // A view's key takes a pass over every light, and an earlier stage keeps no hits under it.
+      const ViewKey view =
+          common ? ViewKey{0, plan.job()} : view_key(plan.artist(), index->id(), shot);
       const BlobFetcher::Blob cache =
           plan.has_light_cache() ? blobs.at(blob_id(plan.light_cache())) : nullptr;
       return {Made{std::make_shared<const Frame>(core, std::move(shot), cache), view, common}};
