@@ -238,12 +238,11 @@ Wait TileScheduler::cause_of_waiting() const {
 pb::Response TileScheduler::serve(const pb::Steal& request) {
   pb::Response response;
   const auto thief = static_cast<WorkerNumber>(request.thief());
-  const LoadedJob* job = loader_.ready_by_id(request.job());
-  if (job == nullptr || context_.cluster.address_of(thief) == nullptr ||
-      thief == context_.cluster.number) {
+  if (context_.cluster.address_of(thief) == nullptr || thief == context_.cluster.number)
     return response;
-  }
   if (!request.claims().empty()) return serve_claims(request);
+  const LoadedJob* job = loader_.ready_by_id(request.job());
+  if (job == nullptr) return response;
   const bool is_behind = share_left(job->id) > request.share_left();
   const WorkRank bound{job->id, is_behind ? kNoPass : request.before_pass()};
   const uint64_t wanted =
@@ -258,19 +257,19 @@ pb::Response TileScheduler::serve(const pb::Steal& request) {
   return response;
 }
 
-// A keeper that is well ahead of the thief puts its claims off, unless the thief has left their
-// pass.
+// A keeper that is still loading the job puts claims off. So does one that is well ahead of the
+// thief, unless the thief has left their pass.
 pb::Response TileScheduler::serve_claims(const pb::Steal& request) {
   pb::Response response;
-  const auto patch = patches_.find(request.job());
-  if (patch == patches_.end()) return response;
-  patch->second.is_claimed = true;
-  const uint32_t samples = loader_.ready_by_id(request.job())->frame->shot.samples;
-  if (pass_of(request.claims(0).first_sample(), samples) >= request.before_pass() &&
-      share_left(request.job()) < kShareToPutOffClaims * request.share_left()) {
-    response.set_tiles_left(request.claims_size());
+  response.set_tiles_left(request.claims_size());
+  const LoadedJob* job = loader_.ready_by_id(request.job());
+  if (job == nullptr || !patches_.contains(job->id)) return response;
+  patches_.at(job->id).is_claimed = true;
+  const uint32_t pass = pass_of(request.claims(0).first_sample(), job->frame->shot.samples);
+  if (pass >= request.before_pass() &&
+      share_left(job->id) < kShareToPutOffClaims * request.share_left())
     return response;
-  }
+  response.clear_tiles_left();
   const auto thief = static_cast<WorkerNumber>(request.thief());
   for (const pb::Piece& claim : request.claims()) {
     if (claim.job() != request.job() || response.pieces_size() == kMaxPiecesInASteal) break;

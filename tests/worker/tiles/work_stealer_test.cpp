@@ -95,6 +95,25 @@ TEST_F(WorkStealerTest, UnderNewLightsClaimsThePieceThatItHadBefore) {
   EXPECT_NE(steal(kReseeded, {0, 1, 2}), 1);
 }
 
+TEST_F(WorkStealerTest, KeepsItsClaimsUntilTheirKeeperHasLoadedTheJob) {
+  constexpr JobId kFirst = 2 * kStolenJob;
+  constexpr JobId kRelit = 3 * kStolenJob;
+  Shot shot = row_of_tiles(3, 1);
+  const auto look = [&](JobId job) {
+    thief_.stealer.look_for_work(std::array{WorkRank{job}}, kWindow);
+    world_.run_for(50ms);
+    return thief_.stealer.take();
+  };
+  busy_.trace(shot, {1}, {}, kFirst);
+  thief_.trace(shot, {}, {0}, kFirst);
+  ASSERT_TRUE(look(kFirst));
+  shot.lights = {{"sky", EnvironmentLight{}}};
+  thief_.trace(shot, {}, {0}, kRelit);
+  ASSERT_FALSE(look(kRelit));
+  busy_.trace(shot, {0, 1, 2}, {}, kRelit);
+  EXPECT_EQ(look(kRelit).value().tile, 1);
+}
+
 TEST(WorkStealer, ATinyHomeStealsNoMoreThanItsWindowHolds) {
   World world;
   WorkerParts keeper(world, 0, 512 * kKilobyte);
