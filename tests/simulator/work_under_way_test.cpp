@@ -62,6 +62,13 @@ class SlowPieces : protected CalmWorld {
 
 class WorkUnderWay : public ::testing::Test, protected SlowPieces {};
 
+TEST_F(WorkUnderWay, IsNeverTracedTwiceWithoutAFaultHoweverLongItsWalks) {
+  ASSERT_TRUE(finishes(begin_a_frame_with_walks(), 10min));
+  const pb::JobCounters counters = final_counters();
+  EXPECT_EQ(counters.retried_paths(), 0);
+  EXPECT_EQ(counters.speculated_paths(), 0);
+}
+
 TEST_F(WorkUnderWay, OutlastsWorkersThatKeepJoining) {
   const Artist& artist = begin_a_frame();
   for (int added = 0; added < 12 && !finishes(artist, 2s); ++added) add_a_worker();

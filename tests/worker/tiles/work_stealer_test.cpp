@@ -100,8 +100,10 @@ TEST_F(WorkStealerTest, KeepsItsClaimsUntilTheirKeeperHasLoadedTheJob) {
   constexpr JobId kRelit = 3 * kStolenJob;
   Shot shot = row_of_tiles(3, 1);
   const auto look = [&](JobId job) {
-    thief_.stealer.look_for_work(std::array{WorkRank{job}}, kWindow);
-    world_.run_for(50ms);
+    for (int time = 0; time < 5; ++time) {
+      thief_.stealer.look_for_work(std::array{WorkRank{job}}, kWindow);
+      world_.run_for(50ms);
+    }
     return thief_.stealer.take();
   };
   busy_.trace(shot, {1}, {}, kFirst);
