@@ -29,8 +29,26 @@ That deleted `LeastPatience`, the list of abandoned attempts, the rule for a hom
 | And blame waits for 20 calls to the median disk | Two timings of four pass. In the others one turn read regions for over two minutes |
 | For 100 calls | All eight pass |
 
+## What a lost machine costs
+
+One run each. The machine is the one that serves most rays, and is lost half-way. The old code was not run in the simulator beside this.
+
+| Seconds | No fault | Power cut | Frozen |
+|---|---|---|---|
+| Simulated `waterfront`, 48 workers that lose 8, which by itself costs about 1.3 s | 12.52 | 15.16, with 8% traced again | 16.06, with 14% |
+| The same on 1,000 workers of 512 MB, in a small cold frame | 3.57 | 4.70, with 5% | |
+| The hall on six real workers that lose one, without replicas, on a busy machine | 7.4 | 9.8, killed | 10.5, with 20% retried |
+| That with the old code | 9.1 | 8.7, killed | 10.1, with 7% |
+
+The real seconds are mostly noise, and every image was exact. The 48 workers were never idle after the loss, so what it costs is the work that passes through the machine before the leader takes it out: 1.4 s, or 3 s if it is frozen.
+On 1,000 workers the loss raised the frame's messages from 0.9 to 3.5 million, reports and roll calls together. Those workers were mostly idle, and an idle worker sends at once. Both grow with the square of the farm.
+To tell homes of a death only through the plan, and to let each row answer as one, would be next.
+
 ## What this does not mend
 
 **Credit by sample was not built.** It would not mend [constant churn](bugs/churn-outruns-repairs.md). There a piece takes 10 to 25 s with no fault, because its longest path makes dozens of hops, and its home lives for 24 s.
 With roll calls few paths are retried, 95,000 in 120 s for a frame of 48,000, and yet 5.5 times the frame's rays are cast: the rest dies with its home or its keeper. Finished pixels would have to outlive both.
 Counting by sample would also stop results from being merged by pixel, which every frame would pay for.
+
+Roll calls are a step toward [walks that outlast the time between stops](bugs/stops-outrun-long-paths.md). While no other job is traced, workers could keep a stopped job's rays and attempts, and a roll call would find whatever was dropped. That was not built.
+[Tiny workers](bugs/tiny-workers-outlast-the-simulator.md) and [shares beside a flood](bugs/resting-job-loses-its-share.md) have other causes, and their tests fail as before.
