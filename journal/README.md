@@ -45,6 +45,7 @@ the commits that it cites.
 |---|---|---|---|
 | [balance](balance.md) | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
+| [copying-ahead](copying-ahead.md) | How does a worker get its replicas before the artist waits for them? | From the whole farm's heat, which the leader sends after a pilot and when the farm is idle. | A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1 |
 | [eager-replicas](eager-replicas.md) | How does a worker come to hold its whole view? | A region enters each machine once, and is bought sooner. | A modelled `market` makes 0.25 hops a path, down from 1.8 |
 | [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |
 | [new-views](new-views.md) | Why was a new view slow on 400 workers? | Rays queued at hot servers before any replica came. They now return home, and replicas use all free memory. | `aerial` in 18.8 s, down from 28.2 |

@@ -33,7 +33,7 @@ class HeatMap {
   void fade(float factor);
   void publish(size_t workers, double least);
 
-  const size_t regions_;
+  size_t regions_;
   std::vector<float> visits_;  // Empty until the scene has been traced.
   Duration work_{};            // Of all the workers, since the visits last faded.
   bool has_new_view_ = false;

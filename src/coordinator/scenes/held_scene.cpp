@@ -175,13 +175,19 @@ void HeldScene::review_assignees() {
                           LogField("scene", record_.name()));
 }
 
-void HeldScene::review_heat(bool is_farm_idle, bool is_expected) {
+void HeldScene::review_heat(bool is_farm_idle, bool is_latest) {
   const Instant now = context_.runtime.now();
+  const bool is_expected = is_farm_idle && is_latest && is_whole() && !record_.removed();
   if (is_expected && !is_expected_) {
     publish_servers();
     heat_revision_ = context_.plan.stamp();
   }
   is_expected_ = is_expected;
+  if (!traced_ && !is_latest) {
+    heat_ = HeatMap(record_.regions(), {});
+    heat_revision_ = 0;
+    return record_.clear_heat();
+  }
   const uint64_t region_bytes = record_.geometry_bytes() / max(record_.regions(), 1U);
   const HeatMap::Farm farm{
       max<size_t>(membership_.homes().size(), 1), is_farm_idle,
@@ -558,8 +564,7 @@ void HeldScene::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan)
     pb::ReplicaAssignments& assignments = *plan.add_assignments() = balancer_.plan();
     assignments.set_scene(record_.index().id());
   }
-  // A worker that has just started has no use for the heat of any other scene.
-  if (heat_revision_ > since && (since > 0 || traced_ || is_expected_)) {
+  if (heat_revision_ > since) {
     pb::SceneHeat& heat = *plan.add_heat();
     heat.set_scene(record_.index().id());
     heat.set_is_expected(is_expected_);

@@ -57,8 +57,9 @@ class HeldScene {
   // Moves the scene to the state COPYING, from which `review` moves it on to HELD.
   void await_copies();
   void set_traced(bool traced);
-  // Tells the workers which regions are hot, if that is due. `is_expected` is as in pb::SceneHeat.
-  void review_heat(bool is_farm_idle, bool is_expected);
+  // Tells the workers which regions are hot, if that is due. A scene keeps its heat only while it
+  // is traced, or `is_latest` to have been pushed or traced.
+  void review_heat(bool is_farm_idle, bool is_latest);
   // Sets the view of the scene's first job in the lineup.
   void set_view(const std::string& view);
   // Until this is called the scene's blobs cannot be told from garbage, so only shots are

@@ -141,14 +141,16 @@ void SceneLibrary::review() {
 void SceneLibrary::review_heat() {
   bool is_idle = true;
   const HeldScene* latest = nullptr;
+  // A new leader's clock cannot tell the last minutes before its election apart.
+  const auto last_use = [](const HeldScene& scene) {
+    return std::pair(scene.unused_since(), scene.record().used_at());
+  };
   for (const auto& [id, scene] : scenes_) {
     is_idle &= !scene.is_traced();
-    if (latest == nullptr || scene.unused_since() > latest->unused_since()) latest = &scene;
+    if (latest == nullptr || last_use(scene) > last_use(*latest)) latest = &scene;
   }
-  for (auto& [id, scene] : scenes_) {
-    scene.review_heat(is_idle,
-                      is_idle && &scene == latest && scene.is_whole() && !scene.record().removed());
-  }
+  if (latest != nullptr) latest = &latest->host();
+  for (auto& [id, scene] : scenes_) scene.review_heat(is_idle, &scene == latest);
 }
 
 void SceneLibrary::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {

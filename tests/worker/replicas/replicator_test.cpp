@@ -92,6 +92,28 @@ TEST_F(ReplicatorTest, CopiesWhatTheFarmForeseesAndTheLukewarmOnlyWhileIdle) {
   EXPECT_EQ(routes()->replicas[5], nullptr);
 }
 
+TEST_F(ReplicatorTest, AJobFindsOnlyTwoOfAnIdleFarmsCopiesInItsWayAndNoMoreBegin) {
+  pb::SceneHeat heat;
+  heat.set_scene(scene_);
+  for (uint32_t region = 0; region < worker_.scene.index->regions().size(); ++region) {
+    heat.mutable_heat()->add_regions(region);
+    heat.mutable_heat()->add_visits(0.1F);
+  }
+  std::vector<uint32_t> lineup = std::exchange(worker_.context.cluster.lineup, {});
+  server_.process.pause();
+  worker_.replicators.apply(heat);
+  world_.run_for(1s);
+  worker_.context.cluster.lineup = lineup;
+  server_.process.resume();
+  world_.run_for(5s);
+  EXPECT_EQ(worker_.job().scene->replicas.size(), 2);
+
+  worker_.context.cluster.lineup.clear();
+  worker_.replicators.apply(heat);
+  world_.run_for(5s);
+  EXPECT_GT(worker_.job().scene->replicas.size(), 4);
+}
+
 TEST_F(ReplicatorTest, IgnoresHeatThatMakesNoSense) {
   hear_heat(1'000'000, 100'000);
   for (const float visits : {NAN, INFINITY, -1.0F}) hear_heat(3, visits);

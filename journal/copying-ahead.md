@@ -1,0 +1,111 @@
+# Copying before the rays need it
+
+**Topic:** Balance. **Question:** How does a worker get its replicas before the artist waits for them? **Answer:** From the whole farm's heat, which the leader sends after a pilot and when the farm is idle. **Key number:** A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1
+
+**Decision.** The leader sums all visits, and workers buy by that sum as well as by their own. An idle farm copies at a 4,096th of the price, and loads the last scene. Replicas and half of the textures come from a region's second holder.
+Page memory that a scene cannot use goes to its replicas. Regions go by their content. The restraint during the first pass is deleted. **Date:** 2027-01-10. **Status:** in use.
+
+## The problem
+
+A worker bought only while it traced, and only what its own rays had paid for. Its rays leave at the first region that it lacks, so it learnt of a view one region after another. At the studio's size a cold `waterfront` took 24.5 s
+for 9 s of work, and the cores were at 20 to 50% for 14 s while 128 GB of replicas and 18 GB of pages moved ([where-the-time-goes.md](where-the-time-goes.md)). Three workers served all ten of its hottest regions, and one served 97% of `street`'s visits.
+
+**The limit.** Those machines' ports carry 100 to 180 MB/s. A worker's 320 MB of replicas therefore need 2 to 3 s if every port is used, and each gigabyte that must leave one server needs 6 to 10 s. So a cold frame cannot hide its copies. They must be made
+at another time, or leave from more machines.
+
+## How it was measured
+
+88db13bb has the first switches. Each figure is one run.
+
+- **The model** is `ferry_load_simulator --workers 64 --width 1568 --height 864 --spp 16 --no-textures --replicas 30`. Its visits used to be sampled, one in 512, which would have left a pilot 300. It now counts them all, and scales the price.
+- **The traced harbor** is `--harbor 100MB --production --region-scale 16 --workers 64 --width 320 --height 192 --spp 16 --replicas 100`, with rays three times as dear and a pilot 96 pixels wide.
+- In both, traffic is reported at the pace of 400 workers.
+- **The local farm** is `bench/first_frames.py`: eight workers in cgroups, with room for 8% of the geometry beyond their share. Three such farms shared a quiet machine of 32 cores.
+
+## An idle farm
+
+| Seconds; first preview; hops a path | Cold | After a draft and 20 s, as it was | With idle copying |
+|---|---|---|---|
+| `market`, the model | 15.1; 14.9; 2.8 | 16.1; 14.6; 3.0 | **7.9; 1.0; 1.3** |
+| `regatta`, traced | 4.96; 4.6; 3.7 | 3.18; 3.1; 2.3 | **2.09; 1.4; 0.19** |
+
+The filled `regatta` is still idle for 62% of its time, with next to no hops. That is the size of its pieces, and not its copies.
+
+Such copies displace nothing, and stop at half of the room, because kept hits and pages borrow what is free. Only two are under way, so a job that comes finds at most a few megabytes ahead of it on each worker's links.
+
+**After a push** nobody knows the heat. Workers then load the index and read their own regions. A hidden pilot of each named shot was not built, since a stage needs a job's record.
+**After a restart** the heat comes from the scene's record, where it is written at most every ten minutes.
+
+## The pilot's forecast
+
+A pilot's visits count for a share of those that they foretell of its frame.
+
+| Seconds, cold | `regatta`, traced | `market`, the model | `waterfront`, the model |
+|---|---|---|---|
+| No forecast | 4.96 | 15.1 | 5.23 |
+| A half | 4.05 | 16.0 | 5.52 |
+| The leader assigns replicas by the forecast, and hears at once when they are ready | 4.82 | 15.8 | 5.68 |
+| That, and workers buy by a quarter | 4.31 | 15.6 | 5.07 |
+| A worker's own first pass counts eight times | 6.19 | | 5.35 |
+
+**Wrong guess: that assigned replicas come too late.** They need three reports, which is 5 s on 400 workers. But reports every 0.3 s gave 4.72, 15.5 and 5.40 s, and assigning by the forecast gained as little. It was removed.
+
+## Which controllers can go
+
+| Seconds, cold | `regatta`, traced | `market`, the model | `waterfront`, the model |
+|---|---|---|---|
+| All are on | 4.96 | 15.1 | 5.23 |
+| No restraint during the first pass | 4.96 | | 5.18 |
+| Two fetches at a time, always | 4.92 | 15.4 | |
+| No assigned replicas | 5.15 | 17.1 | 5.43 |
+| No rent for stragglers | 7.23 | | |
+| Twice the forecast, and retries and stragglers count nothing | 5.34 | | |
+
+The restraint is deleted. It had gained nothing on real machines either ([eager-replicas.md](eager-replicas.md)), and the pilot now gives the first picture. The other two pay, and stay.
+Without it the first whole preview came 0.14 s later in both frames. So in mid-frame only the price and the limit of 16 fetches keep copies from crowding out rays, also for a job that has no pilot.
+
+## Tight workers
+
+A worker gave 16% of its memory to pages even if its scene had no textures. That part now goes to regions and replicas, which about doubles a tight worker's room for them.
+
+| First frame; second frame, in seconds and hops a path | Before | With that memory, and the scene loaded after its push |
+|---|---|---|
+| The forest | 5.00, 2.6; 3.87, 1.8 | 3.97, 2.4; 3.37, 1.2 |
+| The hall | 4.94, 1.6; 4.07, 1.6 | 4.88, 1.3; 4.03, 1.1 |
+| The stage | 2.93, 0.5; 2.30, 0.4 | 2.59, 0.4; 2.28, 0.3 |
+| `uneven` | 5.17, 3.4; 4.53, 2.7 | 4.38, 2.7; 4.22, 1.6 |
+| `instances` | 6.08, 6.0; 6.13, 5.6 | 5.35, 4.5; 5.36, 4.1 |
+| `slivers` | 6.61, 2.3; 5.43, 1.6 | 5.77, 2.2; 4.35, 1.0 |
+| `cheap` | 2.12, 0; 1.92, 0 | 2.09, 0; 1.72, 0 |
+
+**Wrong guess: that a tight worker's top is too small.** Four times its memory changed nothing beyond the noise.
+
+A first frame still made up to twice the hops of a second, because its replicas came late. These regions have about 100 KB. During the first pass only two were fetched at once, and each waited behind two turns of tracing for its hash.
+A blob of one chunk is now checked on the loop.
+
+## Texture pages
+
+`textures` of `bench/awkward.py` spent two thirds of its CPU time on pages and their messages, and fetched 1.4 GB for a million paths.
+
+| First frame: seconds; CPU seconds | |
+|---|---|
+| Before | 6.20; 50.8 |
+| **A server may send two pages for each that it fetches** | 5.92; 43.8 |
+| That, and once the cache has turned over, a page's first miss fetches only its four texels (88db13bb) | 6.87; 48.4 |
+
+A small worker's allowance is a megabyte in 4 s. So every server declined, though all were equally busy, and pages went round by proxies.
+**Wrong guess: that the bytes are the cost.** Fetching texels halved them, but many pages were then asked for twice. The time goes on waking threads, on the disk's reads and on parking hits.
+
+**Pages are not fetched ahead.** A draft or a pilot reads coarser levels than its frame, and the pages that the camera's rays need differ for each worker's tiles.
+
+## Versions of a scene
+
+The pool of regions finds a region or a prototype by a hash of its blob and those of its companions, so a second scene reads nothing that the first has in memory. A scene that begins to be traced also takes the last one's replicas and counts.
+Both scenes are still charged for what they share, so two frames of a shot that are traced together each have half of the room. The leader keeps the heat of only the scenes being traced and the latest, and a new version's starts empty.
+
+## What is left
+
+- Charge shared regions once, on the workers and in the leader's turns.
+- Let a push run a pilot of its first shot, so that a farm has heat before its first job.
+- Send rays to a worker on the same machine that has the region. Simulated, that gained 7% beside a relay grid that follows the machines.
+- A hot region's textures still leave from only two machines. To spread them further, a texture needs holders of its own.
