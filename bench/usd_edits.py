@@ -21,16 +21,16 @@ sys.path.append(str(ROOT / "tests/system"))
 
 from local_farm import LocalFarm
 
-LIGHT = 'over "lights" {{\n over "key" {{\n float inputs:intensity = {}\n }}\n}}\n'
+LIGHT = 'over "lights" {\n over "key" {\n float inputs:intensity = 4\n }\n}\n'
 MATERIAL = 'over "looks" {\n over "hero" {\n over "surface" {\n color3f inputs:diffuseColor = (1, 0, 0)\n }\n }\n}\n'
 PLACE = 'over "set" {\n over "prop" {\n double3 xformOp:translate = (92, 3, -91)\n }\n}\n'
-# Each has its name, its command, its frame, and the text of edits.usda.
+# Each has its name, its command, and what it adds to edits.usda. The step "next" and those after it are at frame 2.
 STEPS = (
-    ("first", "push", 1, ""),
-    ("next", "push", 2, ""),
-    ("material", "push", 2, MATERIAL),
-    ("moved", "push", 2, MATERIAL + PLACE),
-    ("light", "submit", 2, MATERIAL + PLACE + LIGHT.format(4)),
+    ("first", "push", ""),
+    ("next", "push", ""),
+    ("material", "push", MATERIAL),
+    ("moved", "push", PLACE),
+    ("light", "submit", LIGHT),
 )
 
 
@@ -54,8 +54,9 @@ def start_reader(line: list[object], number: int, options: argparse.Namespace) -
 
 
 def measure(stage: pathlib.Path, farm: LocalFarm, options: argparse.Namespace) -> list[str]:
-    figures = []
-    for name, command, frame, edits in (step for step in STEPS if step[0] in options.steps):
+    figures, frame, edits = [], 1, ""
+    for name, command, edit in (step for step in STEPS if step[0] in options.steps):
+        frame, edits = frame + (name == "next"), edits + edit
         stage.with_name("edits.usda").write_text(f"#usda 1.0\n{edits}")
         source = [str(stage), "--time", str(frame)]
         own = ["--memory", options.memory] if command == "push" else ["--resolution", "32x18", "--spp", "1", "--detach"]

@@ -89,6 +89,8 @@ class Show(MemoTest, Studio):
             "offset": prim("Xform", "it", metadata=f"references = @./wheel.usda@</wheel> (offset = {-v('offset of an arc') / 4})"),
             "glass": asset("jar") + asset("vase").replace('"it"', '"other"'),
             "namesakes": asset("east/sign").replace("</east/sign>", "</sign>") + asset("west/sign").replace("</west/sign>", "</sign>").replace('"it"', '"other"'),
+            "first_label": square("it", 0, 0, bound("/more/face"), 'token visibility = "invisible"' * (v("first label goes") % 2)),
+            "second_label": asset("poster"),
             "refused": square("it", 0, 0, bound("/more/strange")),
             "warned": square("it", 0, 0, bound("/more" if v("warning") % 2 == 0 else "/looks/paint")),
             "lamps": asset("lamp", "instanceable = true"),
@@ -139,9 +141,12 @@ class Show(MemoTest, Studio):
         for side in ("east", "west"):
             shown = 'token visibility = "invisible"' * (side == "east" and v("first namesake goes") % 2)
             self.put(f"{side}/sign.usda", prim("Xform", "sign", textured("look", "./face.png"), square("board", 0, 0, bound("../look"), shown)))
+        self.paint("portrait.png", 4)
+        self.put("poster.usda", prim("Xform", "poster", textured("look", "./portrait.png"), square("sheet", 0, 0, bound("../look"))), metadata='defaultPrim = "poster"')
         self.put("lamp.usda", prim("Xform", "lamp", glowing("glow", (1 + v("glow"), 0, 0)), square("shade", 0, 0, bound("../glow")), square("foot", size=1 + v("lamp")), prim("SphereLight", "bulb")))
         strange = material("strange", "UsdPreviewSurface", "color3f diffuseColor <- noise.rgb", nodes=[shader("noise", "HouseNoise" if v("refusal") % 2 == 0 else "UsdPrimvarReader_float3")])
         looks = [textured("bumps", "./heights.png", "float displacement <- map.r"), textured("tiles", "./tile.<UDIM>.png"), textured("searched", "wood.png"), textured("lost", "./lost.png"), strange]
+        looks.append(textured("face", "./portrait.png"))
         looks.append(prim("", "document", metadata="references = @tin.mtlx@</MaterialX>"))
         self.put("more.usda", prim("Scope", "more", *looks))
         growing = prim("Cube", "it", "double size.timeSamples = {0: 1, 9: 9}", specifier="over")
@@ -210,6 +215,21 @@ class Street(MemoTest, Studio):
         self.put("set.usda", prim("Xform", "set", *houses))
         shot = prim("Camera", "camera", at(0, 0, 30)), prim("SphereLight", "key", f"float inputs:intensity = {light}")
         self.put(stage, *shot, over("set", *edits), metadata="subLayers = [@./set.usda@]")
+
+
+class Labels(MemoTest, Studio):
+    def write_stage(self, shown="inherited"):
+        if not self.written:
+            self.image("face.png", [[(200, 9, 9)]])
+        self.put("poster.usda", prim("Xform", "poster", textured("look", "./face.png"), square("sheet", 2, 0, bound("../look"))), metadata='defaultPrim = "poster"')
+        first = square("first", 0, 0, bound("/look"), f'token visibility = "{shown}"')
+        self.put("stage.usda", textured("look", "./face.png"), first, prim("Xform", "second", metadata="payload = @./poster.usda@"))
+
+    def test_an_image_takes_another_name_when_its_first_user_goes(self):
+        self.start_farm(1)
+        self.assert_fresh()
+        self.write_stage("invisible")
+        self.assert_fresh()
 
 
 class Costs(Street):

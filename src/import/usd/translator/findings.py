@@ -6,7 +6,8 @@ from collections.abc import Hashable, Iterator
 from dataclasses import field
 from typing import Self
 
-Claim = tuple[Hashable, str, int]  # A thing, its label, and its number among those with that label.
+Claim = tuple[Hashable, str]  # A thing, and the label by which a prim would have it named.
+Name = tuple[str, int]  # The label of the thing's first claim, and its number among the things with that label.
 
 
 @dataclasses.dataclass
@@ -44,7 +45,7 @@ class Findings:
     subjects: set[str] = field(default_factory=set)  # All that the shown prims are, in the words of controls/idle.py.
     depths: set[tuple[str, int]] = field(default_factory=set)  # A key of the shot, and what some shape asks of it. See shot/own_depths.py.
     variants: set[tuple[str, str]] = field(default_factory=set)  # The text of a `--variant`, and a variant that its set offers.
-    claims: dict[Hashable, Claim] = field(default_factory=dict)  # The names that were used, in order. See composition/names.py.
+    claims: dict[Claim, Name] = field(default_factory=dict)  # The names that were used, in order. See composition/names.py.
     # The files that were read, but for the stage's own layers, which all prims share.
     files: set[str] = field(default_factory=set)
     # The paths that were looked up, found or not. A prim's path covers all that is under it, and a property's only its prim.

@@ -16,11 +16,11 @@ from sharing.descent import Descent
 from sharing.processes import Fork
 from sharing.reader import UnitReader
 from sharing.scribe import Memo, Turn
-from sharing.units import Unit, units_under
+from sharing.units import Reach, Unit, units_under
 from shot.linking import Object
 from world import World
 
-# In prims. What a payload holds is not known until it is loaded.
+# In prims. What a payload holds is not known until it is loaded, and posing a root of skeletons takes about as long.
 STRETCH_WEIGHT, PAYLOAD_WEIGHT = 128, 64
 LEAST_STRETCHES = 4
 LEAST_MEMORY = 24 << 20  # Of an assistant, besides what it shares with the translator.
@@ -48,7 +48,7 @@ def _stretches_of(units: list[Unit], memos: dict[str, Memo]) -> list[list[Unit]]
             weight = 0
         stretches[-1].append(unit)
         if unit.name not in memos:
-            weight += PAYLOAD_WEIGHT if unit.is_payload else len(unit.stops)
+            weight += sum(PAYLOAD_WEIGHT if stop.reach is Reach.INNER_UNITS else 1 for stop in unit.stops)
     return stretches
 
 
@@ -144,8 +144,8 @@ class Crew:
         return True
 
     def _adopt_names(self, findings: Findings) -> bool:
-        self._world.context.before_naming(findings.claims)
-        return self._stage.names.adopt(findings.claims.values())
+        self._world.context.before_naming(thing for thing, _ in findings.claims)
+        return self._stage.names.adopt(findings.claims)
 
     def _take_reading(self, findings: Findings, turns: list[Turn]) -> None:
         self._stage.findings.merge(findings)

@@ -1,5 +1,6 @@
 """Digests of what one of the stage's own layers says about some prims."""
 
+import contextlib
 import hashlib
 import tempfile
 from collections.abc import Iterable
@@ -56,7 +57,10 @@ class Opinions:
         with Sdf.ChangeBlock():
             for path, is_whole in places:
                 _copy_prim(self._as_saved or self._layer, path, is_whole, copy)
-        # The binary format is exact for every type of value, and unlike text it is fast for arrays.
+        # Both formats are exact for every type of value. Text needs no file, but is slow for arrays.
+        if len(places) == 1 and _is_slight(copy.GetPrimAtPath(places[0][0])):
+            with contextlib.suppress(UnicodeError):
+                return digest(copy.ExportToString())
         with needing_room(), tempfile.TemporaryDirectory(dir=self._scratch) as folder:
             if not copy.Export(name := f"{folder}/opinions.usdc"):
                 raise OSError(0, "a layer cannot be written")
@@ -69,6 +73,13 @@ def _says_anything(spec: Sdf.PrimSpec | None, is_whole: bool) -> bool:
     if not spec or is_whole:
         return bool(spec)
     return bool(spec.specifier != Sdf.SpecifierOver or spec.properties or spec.variantSets or set(spec.ListInfoKeys()) - {"specifier"})
+
+
+def _is_slight(spec: Sdf.PrimSpec | None) -> bool:
+    """As the prim that places a payload is."""
+    if not spec or spec.nameChildren or spec.variantSets:
+        return False
+    return not any(one.typeName.isArray and one.name != "xformOpOrder" for one in spec.attributes)
 
 
 def _copy_prim(layer: Sdf.Layer, path: Sdf.Path, is_whole: bool, copy: Sdf.Layer) -> None:

@@ -62,7 +62,7 @@ class UnitReader:
             name=unit.name,
             stops={str(stop.path): stop.is_whole for stop in unit.stops},
             key_of_unit=digest(self._keys.of(unit, findings).value, findings.uses_shutter and repr(self._context.shutter())),
-            names=[(label, number) for _, label, number in findings.claims.values()],
+            names=list(findings.claims.values()),
             files=sorted(findings.files),
             needs=sorted(path for path in findings.needs if whole.isdisjoint(Sdf.Path(path).GetPrefixes())),
             is_animated=findings.is_animated,

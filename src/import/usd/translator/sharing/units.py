@@ -39,7 +39,6 @@ class Unit:
     into further units, which lie within this one."""
 
     stops: list[Stop]  # In the stage's order.
-    is_payload: bool
 
     @property
     def name(self) -> str:
@@ -71,7 +70,7 @@ def units_under(root: Usd.Prim) -> list[Unit]:
             reach = Reach.INNER_UNITS if is_payload or is_rig(prim) else Reach.PLAIN_WALK
         if is_payload or not 0 < len(run) < LONGEST_RUN or path.pathElementCount < depth or _starts_a_run(path):
             run, depth = [], path.pathElementCount
-            units.append(Unit(run, is_payload))
+            units.append(Unit(run))
         run.append(Stop(path, reach))
         if is_payload:
             run = []

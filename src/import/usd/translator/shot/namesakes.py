@@ -99,7 +99,7 @@ class Namesakes:
                 if root := stage.usd.GetPrimAtPath(path):
                     for found in traversal.at(root, scope):
                         reader.add_to_world(*found)
-        return [thing for thing in stage.findings.claims if isinstance(thing, Absorber)]
+        return [thing for thing, _ in stage.findings.claims if isinstance(thing, Absorber)]
 
 
 def _may_give_absorption(node: Usd.Prim, material: Sdf.Path) -> bool:
