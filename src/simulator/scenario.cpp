@@ -183,8 +183,7 @@ std::string Variation::replay_command() const {
       flood ? " --flood" : "", tight ? " --tight" : "", hoarder ? " --hoarder" : "",
       rivals ? " --rivals" : "", relights ? " --relights" : "", store ? " --store" : "",
       cramped ? " --cramped" : "", pilots ? " --pilots" : "", caches ? " --caches" : "",
-      sequences ? " --sequences" : "",
-      workers > 0 ? fmt::format(" --workers {}", workers) : "",
+      sequences ? " --sequences" : "", workers > 0 ? fmt::format(" --workers {}", workers) : "",
       faults.empty() ? "" : " --faults " + faults,
       copies != 2 ? fmt::format(" --copies {}", copies) : "",
       memory > 0 ? fmt::format(" --memory {}", memory) : "");

@@ -18,7 +18,8 @@ class JobWatcher {
   JobWatcher(LeaderContext& context, Tag tag, Describe describe)
       : context_(context), tag_(std::move(tag)), describe_(std::move(describe)) {}
 
-  // A hash of the job's recorded counts, its ending, and whether it has had a pilot. It is the same under any leader.
+  // A hash of the job's recorded counts, its ending, and whether it has had a pilot. It is the same
+  // under any leader.
   static uint32_t etag_of(const Job& job);
 
   // Answers when the job's etag differs from the request's. Call it after a linearizable read.
