@@ -260,7 +260,7 @@ the commits that it cites.
 |---|---|---|---|
 | [baseline](baseline.md) † | Where did the untuned farm stand? | Imbalance cost most, and forwarding came second. | 3 to 24 times as long as one process |
 | [before-the-release](before-the-release.md) | What changed between the builds before the first release? | Every stored format, the protocol and the pixels. | - |
-| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.1 to 1.2 times the paths of Cycles 3.4, and of 4.5 at its best setting |
+| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.1 to 1.2 times the paths of Cycles 3.4, and 0.95 to 1.17 of 4.5 at its best setting |
 | [cheaper-paths](cheaper-paths.md) | Is a plain path 1.25 times as fast, on all kinds of scene? | No. Slivers, nests and fur have gained, and small scenes hardly at all. | 1.13 by the geometric mean, with the same pixels |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What have the fixes since d44ac740 cost? | Nothing that shows in a frame. Animated stages are read more slowly. | 30 to 50% more CPU to bake one |
 | [earlier-verdicts](earlier-verdicts.md) † | Which held up to d44ac740? | The first 112, with their evidence, and where the manual promised less. | - |

@@ -32,6 +32,9 @@ These are two runs against 20354d84 on a Zen 3 EPYC of 32 cores that ran nothing
 | `uneven` | 22 | 1.10, 1.00 |
 | **Geometric mean** | | **1.13, 1.12** |
 
+The three that may have lost were timed again on the busy Zen 4, with the programs held to one core. `textures` gave 0.97, `street` 1.01 and `cheap` 1.00, where a second copy of the old program gave 0.97, 1.03 and 1.01.
+So they are no slower that can be measured, and no faster.
+
 ## The shot's lights
 
 A shadow ray ends just short of its light, and so passes the light's edge test, which was the dearest step and came first. The distance now comes first. A shadow ray also walks the lights' tree in no order.
