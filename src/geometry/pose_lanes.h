@@ -33,7 +33,6 @@ struct TransformLanes {
 
 // A pose, and the excess of its position.
 struct PoseLanes {
-  PoseLanes() = default;
   PoseLanes(const Pose& pose, Float4 its_excess)
       : to_object{load_axes(pose.to_object.x), load_axes(pose.to_object.y),
                   load_axes(pose.to_object.z)},
@@ -52,25 +51,18 @@ struct PoseLanes {
     to_object[1] = y;
   }
 
-  // As Pose::in_object_space.
-  void take_into(const TriangleRay& ray, Ray& inside) const {
-    Float4 origin, its_excess = _mm_setzero_ps();
-    if (const __m128i bits = _mm_castps_si128(ray.excess); _mm_testz_si128(bits, bits) != 0) {
-      const Float4 offset = ray.slab.origin - position;
-      origin = vector({offset[0], offset[1], offset[2]});
-    } else {
-      TransformLanes exact;
-#pragma GCC unroll 3
-      for (int axis = 0; axis < 3; ++axis) exact.columns[axis] = widened(to_object[axis]);
-      const Double4 start = exact.vector(widened(ray.slab.origin) - widened(position) -
-                                         (widened(ray.excess) - widened(excess)));
-      origin = _mm256_cvtpd_ps(start);
-      its_excess = -_mm256_cvtpd_ps(start - widened(origin));
+  Ray in_object_space(const TriangleRay& ray) const {
+    const Float4 direction = vector(ray.ray.direction);
+    const __m128i bits = _mm_castps_si128(ray.excess);
+    if (_mm_testz_si128(bits, bits) != 0) {
+      return {axes(vector(axes(ray.slab.origin - position))), axes(direction)};
     }
-    store_axes(origin, inside.origin);
-    store_axes(vector(ray.ray.direction), inside.direction);
-    _mm_storel_pi(reinterpret_cast<__m64*>(&inside.excess), its_excess);
-    inside.excess.z = its_excess[2];
+    TransformLanes exact;
+    for (int axis = 0; axis < 3; ++axis) exact.columns[axis] = widened(to_object[axis]);
+    const Double4 start = exact.vector(widened(ray.slab.origin) - widened(position) -
+                                       (widened(ray.excess) - widened(excess)));
+    const Float4 origin = _mm256_cvtpd_ps(start);
+    return {axes(origin), axes(direction), axes(-_mm256_cvtpd_ps(start - widened(origin)))};
   }
 
   // It overwrites the pose's object.
@@ -86,6 +78,7 @@ struct PoseLanes {
   Float4 excess;
 
  private:
+  static Vec3f axes(Float4 v) { return {v[0], v[1], v[2]}; }
   static Double4 widened(Float4 v) { return _mm256_cvtps_pd(v); }
   Float4 vector(const Vec3f& v) const {
     return to_object[0] * v.x + to_object[1] * v.y + to_object[2] * v.z;

@@ -156,8 +156,9 @@ inline void RayCaster::search_all(std::span<Cast> casts, std::span<Cast> more) {
     });
     take(Step::kMapNode, [](Search& search, const Arrival&) { search.open_map_node(); });
     take(Step::kSite, [](Search& search, const Arrival&) { search.enter_site(); });
-    if (!now->at(Step::kInstance).empty()) Search::enter_instances(now->at(Step::kInstance));
-    advance(Step::kInstance);
+    take(Step::kInstance, [](Search& search, const Arrival& leaf) {
+      search.enter_instance(leaf.at<StoredInstance>());
+    });
     take(Step::kTurning, [](Search& search, const Arrival&) { search.turn(); });
     take(Step::kOtherLeaf, [](Search& search, const Arrival&) { search.search_other_leaf(); });
     take(Step::kCurveTree, [](Search& search, const Arrival& leaf) {

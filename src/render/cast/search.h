@@ -53,6 +53,7 @@ struct SearchedScene {
   // The hits of searches that have ended, which the caster must give to their casts.
   std::vector<std::pair<Cast*, UnnamedHit>> hits{};
   Traffic traffic{};
+  Instance posed{};  // The instance that a ray is entering, if it moves or has an excess.
 };
 
 // One ray's search of all that is in memory, in steps, so that a caller can interleave rays. What
@@ -72,7 +73,7 @@ class Search {
   void enter_site();
   void open_list_node(const BvhNode& node);
   void open_moving_node(const NodeMotion& motion);
-  static void enter_instances(std::span<const Arrival> arrivals);
+  void enter_instance(const StoredInstance& stored);
   void fetch_other_leaf() const;
   void search_other_leaf();
   void enter_curves(const TimedCurveTree& timed);
@@ -161,12 +162,9 @@ class Search {
   // These are in search_instances.cpp.
   struct Entry;
   const InstanceMotion* pose_instance(const OpenTree& list, Instance& posed) const;
+  void put_within_nest(PoseLanes& pose);
+  void open_space(const Entry& entry);
   Flow flow_of_instance() const;
-  bool admit(const StoredInstance& stored, Entry& entry);
-  bool find_root(Entry& entry);
-  void place(Entry& entry) const;
-  void carry(const Entry& entry, CarriedInstance& instance) const;
-  void enter(const Entry& entry);
 
   // These are in search_errands.cpp.
   void resume();
