@@ -17,7 +17,7 @@ Each speed is a ratio of CPU times between programs that took turns on a busy Ze
 | | `grove` | `instances` | `waterfront` | `cloud` |
 |---|---|---|---|---|
 | **The probe, for still and moving instances alike** | **1.29** | 1.03 | 1.005 | 1.25 |
-| The same in four stages, each for all of a round's rays (fcbb8423), over the row above | 0.94 | | | |
+| The same in four stages, each for all of a round's rays (8ea57fc1), over the row above | 0.94 | | | |
 
 On a quiet Zen 3 the stages gave 0.91 and 0.93 in `grove`. The 1.25 of `cloud` did not come again there: all of that day's changes together gave it 1.04 and 1.08.
 
