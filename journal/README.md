@@ -46,6 +46,7 @@ the commits that it cites.
 |---|---|---|---|
 | [balance](balance.md) | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
+| [copying-ahead](copying-ahead.md) | How does a worker get its replicas before the artist waits for them? | From the whole farm's heat, which the leader sends after a pilot and when the farm is idle. | A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1 |
 | [eager-replicas](eager-replicas.md) | How does a worker come to hold its whole view? | A region enters each machine once, and is bought sooner. | A modelled `market` makes 0.25 hops a path, down from 1.8 |
 | [large-films](large-films.md) | Why was a 16K frame on two workers traced at a fifth of the rate? | Each plan walked all of a worker's tiles; now it looks only at those that it changes. | 0.76 of an HD frame's rays a CPU second, up from 0.18 |
 | [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |
@@ -261,7 +262,7 @@ the commits that it cites.
 |---|---|---|---|
 | [baseline](baseline.md) † | Where did the untuned farm stand? | Imbalance cost most, and forwarding came second. | 3 to 24 times as long as one process |
 | [before-the-release](before-the-release.md) | What changed between the builds before the first release? | Every stored format, the protocol and the pixels. | - |
-| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.1 to 1.2 times the paths of Cycles 3.4, and of 4.5 at its best setting |
+| [beside-cycles](beside-cycles.md) | How fast is the kernel beside Cycles? | Faster on the kitchen, with less noise. | 1.1 to 1.2 times the paths of Cycles 3.4, and 0.95 to 1.17 of 4.5 at its best setting |
 | [cheaper-paths](cheaper-paths.md) | Is a plain path 1.25 times as fast, on all kinds of scene? | No. Slivers, nests and fur have gained, and small scenes hardly at all. | 1.13 by the geometric mean, with the same pixels |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What have the fixes since d44ac740 cost? | Nothing that shows in a frame. Animated stages are read more slowly. | 30 to 50% more CPU to bake one |
 | [earlier-verdicts](earlier-verdicts.md) † | Which held up to d44ac740? | The first 112, with their evidence, and where the manual promised less. | - |
