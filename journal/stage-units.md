@@ -123,7 +123,7 @@ but for instances and those that another prim needs. With 4,000 tiny payloads, o
 ### A lock for each batch, which did not pay here
 
 A push's plan takes a task's lock for every triangle. Commit a23bb0d9 takes it once for each batch, and was reverted. An earlier trial on five cores had cut the client's CPU time for 22 M triangles from 61 and 68 s to 38 and 32.
-That gain did not appear in these first pushes, by turns, on a machine whose load was about twice its cores or more. Threads that seldom run together seldom contend for a lock, so measure it again on an idle machine.
+That gain did not appear in these first pushes, by turns, on a machine whose load was about twice its cores or more. Threads that seldom run together seldom contend for a lock, and it was [timed again](usd-memos.md#the-figures) on an idle machine.
 
 | `city` | The client's own CPU s, as it is | With the change |
 |---|---|---|

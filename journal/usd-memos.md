@@ -1,6 +1,6 @@
 # Reading only the units that have changed
 
-**Topic:** Importing and baking. **Question:** How does a push of a USD stage cost only what an edit changed? **Answer:** It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. **Key number:** KEYNUMBER
+**Topic:** Importing and baking. **Question:** How does a push of a USD stage cost only what an edit changed? **Answer:** It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. **Key number:** The next frame of a stage of 1 GB is pushed in 1.8 s, and took 31
 
 **Decision.** A push leaves a memo of each [unit](stage-units.md) in the farm's cache. A memo has no geometry, only a digest of each mesh. The plan knows groups of meshes by those digests,
 and the translator is run again for any that the plan needs.
@@ -50,12 +50,44 @@ A unit is fickle if it met a refusal, a complaint or an error of composition, ev
 a stray override, an animated material, an animated prim that may glow, or a camera in an instance. In each of those cases the translator says something only once, or looks at prims without noting it.
 Making such a unit fickle took one line each, and costs only that unit's reading.
 
-`tests/system/usd/test_usd_memos.py` has 44 cases of composition, each twice, and some 70 kinds of edit. It makes each edit, and then seeded random ones at random frames, with and without assistants.
+`tests/system/usd/test_usd_memos.py` has 46 cases of composition, each twice, and some 70 kinds of edit. It makes each edit, and then seeded random ones at random frames, with and without assistants.
 After each, the pushed scene's id and its warnings must equal those of a fresh bake.
 
 ## The figures
 
-FIGURES
+These are wall seconds from `bench/usd_edits.py`: the least and the most of three runs, by turns, of 20354d84 and 04e9ce2c. The client and four workers shared five cores of a quiet 32-core AMD EPYC.
+Other stages ran at the same time on other cores, two beside 20354d84 and three beside 04e9ce2c, which favours the former. A light's edit is timed until `submit` is acknowledged.
+
+| Stage and step | Before | With memos | Aim |
+|---|---|---|---|
+| `city` (400 payloads, 22 M triangles): a light | 14.4 to 14.9 | 1.7 to 1.8 | 2 |
+| The next frame | 30.4 to 32.0 | 1.5 to 1.8 | 5 |
+| A material; a moved asset | Not run | 4.0 to 4.4; 4.2 to 4.5 | 5 |
+| A first push | 45.4 to 49.1 | 29.1 to 30.7 | 25 |
+| The same by four readers with five cores each | Not run | 20.5 to 23.6 | 10 |
+| `city` with three times the set: the next frame; a first push | Not run | 2.2 to 3.8; 82 to 88 | |
+| `small` (50,000 meshes in one layer): a light | 19.6 to 20.7 | 5.6 to 5.9 | 2 |
+| The next frame | 21.1 to 21.9 | 4.9 to 5.7 | |
+| A material; a moved asset | Not run | 17.5 to 20.2; 16.9 to 20.8 | |
+| A first push | 24.1 to 28.0 | **30.1 to 34.7** | |
+
+The client's CPU time for a first push of `city` fell from 136 to 147 s to 62, and the workers' stayed near 40. Four readers gain little, since each translates everything and the four workers had the same five cores.
+Ten times the set was not run. By the figure for three times, it would take more than twice as long.
+
+The script had a slip, since mended: when it left out steps, the light's step made all the edits at once, and took the next frame too. So these rows are of that.
+
+| Stage | First push, before | With memos | All edits at once, before | With memos |
+|---|---|---|---|---|
+| `huge` | 12.4 to 14.1 | 14.2 to 14.3 | 5.6 to 5.9 | 3.7 to 4.2 |
+| `crowd`, which all moves | 8.2 to 9.0 | **12.4 to 14.3** | 7.8 to 8.4 | **11.4 to 12.5** |
+| `many` | 4.0 to 4.7 | **6.2 to 6.7** | 4.2 to 4.6 | **5.2 to 6.5** |
+| `instancer` | 10.9 to 12.5 | **13.4 to 14.7** | 5.2 to 6.2 | 4.5 to 5.6 |
+
+**A reading that no memo spares is slower than it was.** Digests and keys add about a fifth to the translator's work on `small`, and meshes are now tessellated after the translation, and no longer during it.
+Three changes followed from these figures, and none has been timed: roots of skeletons count as payloads do when units are shared among assistants, since a crowd had none; a slight spec is digested as text;
+and a fetch replays no records and ends with the walk, since an edit of `small` paid for the whole stage in each of its runs.
+
+The lock for each batch (a23bb0d9) was timed again on top of 04e9ce2c, and stays reverted. A first push of `city` took 27.9 to 34.0 s with it, and the client 55 to 66 CPU s against 62. Each group of meshes now has sums of its own, so few threads meet at a lock.
 
 ## The options that lost
 
@@ -79,6 +111,7 @@ None of these was built.
 
 ## What is left
 
+- **A first push should tessellate and survey while the translator runs.** The survey of a group needs nothing but the group.
 - **An edit still costs time in proportion to the stage,** though far less: composing the prims that are not in payloads, checking each memo, and the plan's summaries. A memo of the whole description
   of the scene, under the hash that readers meet on, would spare the plan when only the shot differs.
 - **A change to a material's values bakes that material's geometry again.** A triangle's id hashes its material, and regions hold their materials, so sparing that needs a new format of region.

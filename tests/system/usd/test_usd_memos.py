@@ -135,7 +135,7 @@ class Show(MemoTest, Studio):
         self.put("decor.usda", prim("Xform", "decor", *[over("desk", tint(v("arc above an inner prim")))] * bool(v("arc above an inner prim"))))
         self.put("wheel.usda", prim("Xform", "wheel", prim("Cube", "hub", "double size.timeSamples = {0: 1, 9: 9}")))
         for name in ("jar", "vase"):
-            shown = 'token visibility = "invisible"' * (name == "jar" and v("first glass goes") % 2)
+            shown = 'token visibility = "invisible"' * (name == "jar" and v("first glass goes") > v("jar's absorption"))
             self.put(f"{name}.usda", prim("Xform", name, square("side", 0, 0, bound("../glass"), shown), prim("", "glass", metadata=f"references = @./{name}_look.usda@</glass>")))
             self.put(f"{name}_look.usda", glass("glass", (0.5, 1 / (2 + v(f"{name}'s absorption")), name == "jar" and 1 or 0.5)))
         for side in ("east", "west"):

@@ -51,6 +51,9 @@ def translate(request, stream):
     keys = UnitKeys(context, [sorted(settings.purposes), settings.binding_purposes, context.renders_in_acescg])
     world = World(context, traversal, writer, framing, Roster(context, settings), keys, _memos_for(context, keys))
     read_world(world)
+    if request.fetches:
+        stream.write("shot")
+        return
 
     with blaming("its render settings"):
         settings = settings.or_those_at(next(iter(world.settings_met), None))

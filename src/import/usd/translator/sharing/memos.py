@@ -50,13 +50,16 @@ class Memos:
             self._wanted |= self._wanted_within.pop(above, set())
         self.units += len(units)
         slots = list(map(self._keys.slot_of, units))
-        found = [(unit, memo) for unit, *entry in zip(units, slots, self._look_up(slots), strict=True) if (memo := self._if_it_holds(unit, *entry))]
+        memos = map(self._if_it_holds, units, slots, self._look_up(slots))
+        found = [(unit, memo) for unit, memo in zip(units, memos, strict=True) if memo]
         unknown = sorted({slot for _, memo in found for _, slot in memo.bundles} - self._bundles.keys())
         self._bundles |= {slot: value for slot, value in zip(unknown, self._look_up(unknown), strict=True) if value}
         return {unit.name: memo for unit, memo in found if all(slot in self._bundles for _, slot in memo.bundles) and not self._is_wanted(unit, memo)}
 
     def replay(self, memo: Memo) -> list[Turn]:
         """Says what the reading said besides its records, and returns those."""
+        if self._context.request.fetches:  # Ferry has had them.
+            return []
         self.replayed += 1
         findings = memo.findings
         note_again(findings)

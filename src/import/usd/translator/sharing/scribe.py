@@ -94,8 +94,8 @@ class Scribe:
         if shared is None:
             self._of_prim.add(pieces)
         elif shared not in self._bundles:
-            records = self._open_bundles[shared] = self._open_bundles.pop(shared, None) or _Records(self._most)
-            records.add(pieces)
+            self._open_bundles[shared] = self._open_bundles.pop(shared, _Records(self._most))
+            self._open_bundles[shared].add(pieces)
 
     def spool(self, kind: str, fields: dict[str, Any]) -> dict[str, Any]:
         """Returns the fields of the record's stub. A prototype has the place of its first user, which does not count."""
