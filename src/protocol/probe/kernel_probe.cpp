@@ -68,11 +68,11 @@ uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs, uint64_t& ray
   return hash;
 }
 
-// It looks along the floor at a part of the scene, so that many paths go from one surface to
-// another.
+// The scene is open, so it takes a fog to send enough paths to the floor for a cache to pay.
 Shot cached_shot(const ProbeScene& scene) {
   Shot shot = scene.shots.front();
-  shot.camera = {.position = {-5, 3, 6}, .look_at = {}, .fov = 20};
+  shot.camera = {.position = {-2, 1.5, 2}, .look_at = {0, 1, 0}, .fov = 10};
+  shot.fog = {.density = 0.5};
   shot.width = 16;
   shot.height = 12;
   return shot;
@@ -82,7 +82,7 @@ Shot cached_shot(const ProbeScene& scene) {
 uint64_t hash_of_cached(const std::shared_ptr<const SceneIndex>& index, Shot shot,
                         const BlobSource& blobs, ProbeHashes& hashes) {
   shot.light_cache = LightCacheMode::kDeep;
-  shot.light_cache_paths = 1024;
+  shot.light_cache_paths = 2048;
   const auto core = std::make_shared<const FrameCore>(
       index, shot, [&](const BlobId& id) { return blobs.read(id); });
   const Frame training(core, training_shot(shot));

@@ -79,8 +79,9 @@ void LightCacheBuilder::add(const CellSums& settled) {
 
 void LightCacheBuilder::keep_best_trained() {
   if (rows_.size() <= LightCache::kMostCells) return;
+  // Ties are not broken by the hash itself, which would crowd one end of the table.
   std::ranges::nth_element(rows_, rows_.begin() + LightCache::kMostCells, std::greater(),
-                           [](const Row& row) { return std::pair(row.paths, row.hash); });
+                           [](const Row& row) { return std::pair(row.paths, scramble(row.hash)); });
   rows_.resize(LightCache::kMostCells);
   std::ranges::sort(rows_, {}, &Row::first_color);
   uint32_t kept = 0;

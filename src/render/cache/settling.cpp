@@ -11,69 +11,113 @@ namespace {
 constexpr uint32_t kLeastDeepPaths = 64;
 // A wall matters if one of its sides is this many times as bright as the other.
 constexpr double kContrastOfAWall = 4;
-// Most paths find little light even in a bright place, so a few dark ones prove nothing. The dark
-// side is judged as if so many paths of the bright side were among its own.
-constexpr double kDoubt = 2;
+// Many paths find little light even in a bright place, so a few must be far darker to prove
+// anything. The contrast is doubled this many times, over their number.
+constexpr double kDoubt = 8;
 // A cube may have too little of a wall for any path to have hit it. So a face is taken to go on for
 // this many cubes.
 constexpr int kReachOfAFace = 2;
 
+// A surface is black if so many paths find this many times less light than a cell has.
+constexpr double kLeastBlackPaths = 4;
+constexpr double kContrastOfBlack = 1000;
+
 double total_of(std::span<const Sum> sums, uint32_t first) {
   return static_cast<double>(sums[first] + sums[first + 1] + sums[first + 2]);
 }
+
+// What some paths have found.
+struct Finding {
+  Finding() = default;
+  explicit Finding(std::span<const Sum> sums)
+      : paths(static_cast<double>(sums[CellLayout::kCount])),
+        weight(total_of(sums, CellLayout::kWeight)),
+        light(total_of(sums, CellLayout::kLight)) {}
+
+  void add(const Finding& other) {
+    paths += other.paths;
+    weight += other.weight;
+    light += other.light;
+  }
+  bool is_darker(const Finding& other, double times) const {
+    return light * times * other.weight < other.light * weight;
+  }
+
+  double paths = 0;
+  double weight = 0;
+  double light = 0;
+};
 
 // The matte surfaces in one block, which show where its thin walls are.
 class Faces {
  public:
   explicit Faces(const CellSums& block) {
     for (size_t row = 0; row < block.size(); ++row) {
-      const CacheCell cell = block.cell(row);
-      if (cell.kind() != CacheCell::Kind::kMatte) continue;
-      faces_.push_back({{cell.offset(0), cell.offset(1), cell.offset(2)},
-                        cell.facing(),
-                        static_cast<double>(block.sums(row)[CellLayout::kCount]),
-                        total_of(block.sums(row), CellLayout::kWeight),
-                        total_of(block.sums(row), CellLayout::kLight)});
+      if (block.cell(row).kind() == CacheCell::Kind::kMatte)
+        faces_.push_back({block.cell(row), Finding(block.sums(row))});
     }
   }
 
   // Whether two faces that lie back to back run through the cell's cube, of which one is far the
   // brighter, and the cell is neither.
   bool have_a_wall_through(CacheCell cell) const {
-    std::array<double, 64> paths{};
-    std::array<double, 64> weight{};
-    std::array<double, 64> light{};
+    std::array<Finding, 64> by_facing;
     for (const Face& face : faces_) {
-      const auto is_within = [&](int axis) {
-        const int margin = (face.facing >> 2 * axis & 3) == 0 ? kReachOfAFace : 0;
-        const int offset = face.cube[axis] - cell.offset(axis);
-        return offset >= -margin && offset < (1 << cell.rank()) + margin;
-      };
-      if (!is_within(0) || !is_within(1) || !is_within(2)) continue;
-      paths[face.facing] += face.paths;
-      weight[face.facing] += face.weight;
-      light[face.facing] += face.light;
+      const uint32_t facing = face.cell.facing();
+      if (face.is_near(cell, [&](int axis) { return (facing >> 2 * axis & 3) == 0; }))
+        by_facing[facing].add(face.finding);
     }
-    for (uint32_t bright = 0; bright < weight.size(); ++bright) {
+    for (uint32_t bright = 0; bright < by_facing.size(); ++bright) {
       const uint32_t dark = CacheCell::opposite(bright);
       const bool is_own = cell.facing() == bright || cell.facing() == dark;
-      if (is_own && cell.kind() == CacheCell::Kind::kMatte) continue;
-      if (weight[bright] == 0 || weight[dark] == 0) continue;
-      const double of_bright = light[bright] / weight[bright];
-      const double of_dark =
-          mix(light[dark] / weight[dark], of_bright, kDoubt / (kDoubt + paths[dark]));
-      if (of_bright > kContrastOfAWall * of_dark) return true;
+      if ((is_own && cell.kind() == CacheCell::Kind::kMatte) || by_facing[dark].paths == 0)
+        continue;
+      const int doubt = static_cast<int>(kDoubt / by_facing[dark].paths);
+      if (by_facing[dark].is_darker(by_facing[bright], kContrastOfAWall * (1 << doubt)))
+        return true;
+    }
+    return false;
+  }
+
+  // Whether the cell's own surface is all but black to one side, within its cube or just beyond.
+  // That shows a wall which no path has hit.
+  bool go_black_beside(CacheCell cell, const Finding& own) const {
+    if (cell.kind() != CacheCell::Kind::kMatte) return false;
+    const auto begin_black = [&](const auto& slabs) {
+      Finding all;
+      return std::ranges::any_of(slabs, [&](const Finding& slab) {
+        all.add(slab);
+        return all.paths >= kLeastBlackPaths && all.is_darker(own, kContrastOfBlack);
+      });
+    };
+    for (int axis = 0; axis < 3; ++axis) {
+      std::array<Finding, 1 << (CacheCell::kRanks - 1)> slabs;
+      for (const Face& face : faces_) {
+        if (face.cell.facing() == cell.facing() &&
+            face.is_near(cell, [&](int other) { return other == axis; }))
+          slabs[face.cell.offset(axis)].add(face.finding);
+      }
+      if (begin_black(slabs)) return true;
+      std::ranges::reverse(slabs);
+      if (begin_black(slabs)) return true;
     }
     return false;
   }
 
  private:
   struct Face {
-    std::array<int, 3> cube;
-    uint32_t facing;
-    double paths;
-    double weight;
-    double light;
+    // Whether it lies in the other cell's cube, once that is stretched along some axes.
+    bool is_near(CacheCell other, auto is_stretched) const {
+      for (int axis = 0; axis < 3; ++axis) {
+        const int margin = is_stretched(axis) ? kReachOfAFace : 0;
+        const int offset = cell.offset(axis) - other.offset(axis);
+        if (offset < -margin || offset >= (1 << other.rank()) + margin) return false;
+      }
+      return true;
+    }
+
+    CacheCell cell;
+    Finding finding;
   };
 
   std::vector<Face> faces_;
@@ -112,7 +156,8 @@ void settle_block(CellSums cells, CellSums& settled) {
       const bool is_deep = cell.kind() == CacheCell::Kind::kDeep;
       if (sums[CellLayout::kCount] < (is_deep ? kLeastDeepPaths : CellLayout::kLeastPaths)) {
         if (rank + 1 < CacheCell::kRanks) left.add(cell.at_rank(rank + 1), sums);
-      } else if (!is_deep && faces.have_a_wall_through(cell)) {
+      } else if (!is_deep &&
+                 (faces.have_a_wall_through(cell) || faces.go_black_beside(cell, Finding(sums)))) {
         barred[CellLayout::kCount] = sums[CellLayout::kCount];
         settled.add(cell, barred);
       } else {

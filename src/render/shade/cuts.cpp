@@ -44,7 +44,8 @@ Mask Cuts::at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSur
   lanes = lanes && !gather(packet_.paths, &PathRay::is_past_cut);
   const Mask deep = deep_among(lanes && packet_.minor, &PathRay::fibres, kFibresBeforeCut);
   const float from_camera = ShortFloat(frame_.camera.pixel_spread()).value();
-  const Mask diffused = packet_.cone_spread - from_camera > kLeastAlphas * kSpreadPerRoughness;
+  const Floats alphas = (packet_.cone_spread - from_camera) / kSpreadPerRoughness;
+  const Mask diffused = alphas > kLeastAlphas;
   lanes = lanes && !deep && (diffused || packet_.competes());
   if (any(lanes)) lanes = lanes && is_opaque_and_rough(surfaces);
   if (!any(lanes || deep)) return false;
@@ -59,11 +60,15 @@ Mask Cuts::at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSur
   const WideVec3& direction = packet_.ray.direction;
   const WideVec3 facing = select(
       glossy, direction, select(dot(point.normal, direction) <= 0, point.normal, -point.normal));
+  // A path that has spent bounces in glass or mirrors has fewer left, and so has cells of its own.
+  const Mask late = gather([&](int lane) {
+                      return static_cast<float>(packet_.paths[lane]->depth());
+                    }) > alphas + 1.5f;
   PerLane<Site> sites;
   for (const int lane : lanes) {
     sites[lane] = far_site(reach[lane], in_lane(point.position, lane),
                            glossy[lane] ? CacheCell::Kind::kGlossy : CacheCell::Kind::kMatte,
-                           in_lane(facing, lane), unlinked[lane]);
+                           in_lane(facing, lane), 2 * unlinked[lane] + (late[lane] ? 1 : 0));
   }
   for (const int lane : deep)
     sites[lane] = deep_site(lane, in_lane(point.position, lane), unlinked[lane]);

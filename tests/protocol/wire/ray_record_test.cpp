@@ -94,7 +94,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 118 + sizeof(WalkState) + sizeof(SolidStack));
+  expect_round_trip(full, {}, 0, 119 + sizeof(WalkState) + sizeof(SolidStack));
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
