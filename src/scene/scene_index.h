@@ -24,8 +24,7 @@ struct SceneDescription {
   bool has_motion = false;
   std::vector<RowMotion> light_motions;  // Sorted by id.
   std::vector<Vec3d> lasting_hull;  // As in SceneIndex. If it is empty, the whole's hull serves.
-  // If it has motion: the bounds of the world as the shutter opens, but for meshes that another
-  // process read. They are not stored.
+  // If it has motion: the bounds of the world as the shutter opens. They are not stored.
   Box opening_bounds;
   bool nests_glass = false;  // As in SceneIndex.
 };
@@ -77,6 +76,7 @@ class SceneIndex {
 
   const BlobId& id() const { return id_; }
   ByteView blob() const { return blob_; }
+  const Sections& sections() const { return stored_; }
   Vec3d origin() const { return stored_.origin; }
   const AnchorGrid& grid() const { return stored_.grid; }
   const Box& bounds() const { return stored_.bounds; }  // In scene space; empty if the scene is.
