@@ -1,6 +1,6 @@
 # The light cache
 
-**Topic:** Shading and lights. **Question:** How does an interior get clean several times sooner, with equal bits on any farm? **Answer:** Paths end in a table that an ordinary film of one sample trains. **Key number:** KEY
+**Topic:** Shading and lights. **Question:** How does an interior get clean several times sooner, with equal bits on any farm? **Answer:** Paths end in a table that an ordinary film of one sample trains. **Key number:** 10.5 rays a path become 3.5 in `market`
 
 **Decision:** `light_cache` is an option of a shot, and is off by default. **Date:** 2027-01-10. **Status:** in use. The farm's side is in [job-stages](job-stages.md).
 
@@ -39,7 +39,7 @@ A plain frame of 64 samples has an error of 135 in the kitchen, 17.4 in `market`
 | Barring cells that a wall runs through, at first | Kitchen | Error 137, 3.50 rays | 159, 3.63 | |
 | S from 45 to 22 | Kitchen | 156, 3.56 | 142, 3.32 | 24 |
 | The same | `market` | Worst patch 5.2% off | 3.7% | |
-| Doubting a dark side that has few paths | `market` | 12% of lookups barred, mean +0.8%, worst patch 3.7% | 0.5%, +0.1%, 1.8% | Yes |
+| Doubting a dark side that has few paths | `market` | 12% of lookups barred, mean +0.8%, worst patch 3.7% | 0.5%, +0.1%, 1.8% | In another form: see below |
 | Cutting after glossy bounces, by their density | Kitchen | Error 159, 3.63 rays | 156, 3.56 | Yes |
 | Learned odds | `street` | Error 91, blocks 235 | 62, 72 | Yes |
 | The same | `market` | 25.1, 58 | 26.1, 60 | |
@@ -51,8 +51,21 @@ A plain frame of 64 samples has an error of 135 in the kitchen, 17.4 in `market`
 
 These trials were switches on the code that is kept, and have no commits of their own.
 
-**Thin walls.** The two sides of a wall have different keys, but the floor under it has one. A cell is barred if two faces lie back to back within it, and one is four times as bright. The first rule looked only in the cell and just in front of it,
-and a sealed room got 0.02% of its neighbour's light. A face now counts for two cells along itself.
+**Thin walls.** The two sides of a wall have different keys, but the floor under it has one. So such a cell is barred, and paths go on from it. These are the shares of a lit room's light that reached a sealed one,
+with the wall along an axis, at 30 degrees, and at 12 degrees with a sixteenth of the training.
+
+| Rule | Leak, in millionths | The kitchen's error |
+|---|---|---|
+| Two faces lie back to back in the cell, and one is four times as bright. The dark one is doubted, as if two bright paths were among its own | 1,030, 680, 2,600 | 143 |
+| In place of that doubt, a few dark paths need a far higher contrast. And a path goes on if it comes from a place that is 256 times darker than its cell | 160, 260, 360 | 153 |
+| The same, or if it comes from a barred cell | 140, 210, 260 | 180 |
+| The same, or from an untrained one, which cast 5.4 rays a path for 3.1 | 0, 0, 17 | |
+| That higher contrast with no rule for where a path comes from. And a cell is barred if its own surface goes black beside it. **This is kept** | 0, 80, 120 | 152 |
+
+What still leaks is [an open bug](bugs/light-cache-leaks-at-a-slanting-wall.md).
+
+**Late paths.** A white room that was seen through a tank of glass was 7% too bright, since those paths had fewer bounces left than the paths that trained their cells. Paths that have spent two bounces without being diffused now have cells of their own.
+Doing so for every path of three bounces took `market` from 3.2 to 3.6 rays a path.
 
 **`deep`.** A pixel sees hundreds of cells of surfaces, but only the few deep cells that lie behind it. Each path therefore takes a random step of up to one cell, in the training and the frame alike. At 960 x 540, with 16 samples:
 
@@ -68,7 +81,7 @@ Cutting later, at the seventh fibre or the 21st collision, cost 1.4 to 1.6 times
 
 ## The result
 
-RESULT
+Not yet measured at 4K.
 
 ## Wrong guesses
 
@@ -79,4 +92,8 @@ RESULT
 
 ## What is left
 
-LEFT
+- The 95th percentile of the blocks decides most cases, and it is set by glossy surfaces and direct light, which the cache does not shorten. More shadow rays at the first surface, or odds that heed gloss, would come next.
+- A firefly in the training lights a whole cell. Moving a cell's excess to its parent would need a second moment in each cell.
+- The open leak, and `deep` has no rule for thin walls at all.
+- Flicker was measured between seeds, and over eight positions of a camera in a small room. No animation of a character was rendered.
+- Nothing here was timed on a farm.
