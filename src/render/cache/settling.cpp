@@ -11,9 +11,9 @@ namespace {
 constexpr uint32_t kLeastDeepPaths = 64;
 // A wall matters if one of its sides is this many times as bright as the other.
 constexpr double kContrastOfAWall = 4;
-// Many paths find little light even in a bright place, so a few must be far darker to prove
-// anything. The contrast is doubled this many times, over their number.
-constexpr double kDoubt = 8;
+// Many paths find little light even in a bright place, so a few prove nothing unless they are
+// black. The dark side is judged as if so many paths of the bright side were among its own.
+constexpr double kDoubt = 2;
 // A cube may have too little of a wall for any path to have hit it. So a face is taken to go on for
 // this many cubes.
 constexpr int kReachOfAFace = 2;
@@ -38,6 +38,12 @@ struct Finding {
     paths += other.paths;
     weight += other.weight;
     light += other.light;
+  }
+  // Adds so many paths, of its own usual weight, that are as bright as the other's.
+  void add_like(const Finding& other, double count) {
+    const double more = weight * count / paths;
+    weight += more;
+    light += more * other.light / other.weight;
   }
   bool is_darker(const Finding& other, double times) const {
     return light * times * other.weight < other.light * weight;
@@ -72,9 +78,11 @@ class Faces {
       const bool is_own = cell.facing() == bright || cell.facing() == dark;
       if ((is_own && cell.kind() == CacheCell::Kind::kMatte) || by_facing[dark].paths == 0)
         continue;
-      const int doubt = static_cast<int>(kDoubt / by_facing[dark].paths);
-      if (by_facing[dark].is_darker(by_facing[bright], kContrastOfAWall * (1 << doubt)))
-        return true;
+      const Finding& lit = by_facing[bright];
+      if (by_facing[dark].is_darker(lit, kContrastOfBlack)) return true;
+      Finding doubted = by_facing[dark];
+      if (lit.weight > 0) doubted.add_like(lit, kDoubt);
+      if (doubted.is_darker(lit, kContrastOfAWall)) return true;
     }
     return false;
   }
