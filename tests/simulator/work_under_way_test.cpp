@@ -62,6 +62,13 @@ class SlowPieces : protected CalmWorld {
 
 class WorkUnderWay : public ::testing::Test, protected SlowPieces {};
 
+TEST_F(WorkUnderWay, IsNeverTracedTwiceWithoutAFaultHoweverLongItsWalks) {
+  ASSERT_TRUE(finishes(begin_a_frame_with_walks(), 10min));
+  const pb::JobCounters counters = final_counters();
+  EXPECT_EQ(counters.retried_paths(), 0);
+  EXPECT_EQ(counters.speculated_paths(), 0);
+}
+
 TEST_F(WorkUnderWay, OutlastsWorkersThatKeepJoining) {
   const Artist& artist = begin_a_frame();
   for (int added = 0; added < 12 && !finishes(artist, 2s); ++added) add_a_worker();
@@ -96,6 +103,7 @@ TEST_F(WorkUnderWay, IsNotAwaitedFromAStraggler) {
   const Artist& artist = begin_a_frame();
   worker(0).hardware.slowness = 200;
   EXPECT_TRUE(finishes(artist, 90s)) << "it takes 25 s with no straggler";
+  EXPECT_GT(sightings_[Sighting::kDeadline], 0U);
 }
 
 TEST_F(WorkUnderWay, IsCountedByExplainIfAPauseDiscardsIt) {
