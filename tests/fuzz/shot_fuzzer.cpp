@@ -31,9 +31,6 @@ std::vector<Bytes> seeds() {
   all.push_back(copy_of(shot_to_json(sound_specimen().shot)));
   for (Shot shot : ProbeScene().shots) {
     all.push_back(copy_of(shot_to_json(shot)));
-    Shot cached = shot;
-    cached.light_cache = LightCacheMode::kDeep;
-    all.push_back(copy_of(shot_to_json(cached)));
     shot.groups.clear();  // A lone light is not in them all.
     for (const Light& light : std::exchange(shot.lights, {})) {
       shot.lights = {light};

@@ -13,7 +13,6 @@
 #include "render/shot_text.h"
 #include "scene/image_blob.h"
 #include "scene/scene_folder.h"
-#include "shading/shot/light_cache_shot.h"
 #include "store/byte_stream.h"
 
 namespace ferry::fuzz {
@@ -144,14 +143,7 @@ void Specimen::trace() const {
   RegionCache regions(*core->scene, blobs, kCacheBytes);
   const ResealedPages resealed(blobs, *core->scene);
   PageCache pages(kCacheBytes);
-  std::shared_ptr<const Bytes> table;
-  if (uses_light_cache(small)) {
-    const Frame training(core, training_shot(small));
-    table = std::make_shared<Bytes>(train_small_light_cache(training.shot, [&](TileSums& tile) {
-      LocalTracer(training, resealed, regions, pages).add_samples(0, 1, tile);
-    }));
-  }
-  const Frame frame(core, small, table);
+  const Frame frame(core, small, train_small_light_cache(core, small, resealed));
   TileSums film(small.window(), FilmLayout(small));
   LocalTracer(frame, resealed, regions, pages).add_samples(small.samples - 1, small.samples, film);
 

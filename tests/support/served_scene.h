@@ -2,6 +2,7 @@
 
 #include "base/units.h"
 #include "protocol/wire/ray_record.h"
+#include "render/cache/training.h"
 #include "worker/scene/loaded_scene.h"
 #include "worker/textures/parked_hit.h"
 
@@ -17,7 +18,10 @@ class ServedScene {
 
   LoadedJob job_of(const Shot& shot) const {
     const auto load = [this](const BlobId& id) { return blobs_.read(id); };
-    return {.scene = scene_, .frame = std::make_shared<Frame>(scene_->index, shot, load)};
+    const auto core = std::make_shared<const FrameCore>(scene_->index, shot, load);
+    return {
+        .scene = scene_,
+        .frame = std::make_shared<Frame>(core, shot, train_small_light_cache(core, shot, blobs_))};
   }
 
   // Fetches the pages that the hit waits for, and returns its record.

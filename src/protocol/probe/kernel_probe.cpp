@@ -17,7 +17,6 @@
 #include "render/film/film_layout.h"
 #include "render/local_tracer.h"
 #include "scene/image_blob.h"
-#include "shading/shot/light_cache_shot.h"
 
 namespace ferry {
 namespace {
@@ -66,37 +65,6 @@ uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs, uint64_t& ray
   for (const auto& channel : image.channels)
     hash = hash_bytes(bytes_of<float>(channel.second), hash);
   return hash;
-}
-
-// The scene is open, so it takes a fog to send enough paths to the floor for a cache to pay.
-Shot cached_shot(const ProbeScene& scene) {
-  Shot shot = scene.shots.front();
-  shot.camera = {.position = {-2, 1.5, 2}, .look_at = {0, 1, 0}, .fov = 10};
-  shot.fog = {.density = 0.5};
-  shot.width = 16;
-  shot.height = 12;
-  return shot;
-}
-
-// Of a light cache's training, and of its table and the frame that ends paths there.
-uint64_t hash_of_cached(const std::shared_ptr<const SceneIndex>& index, Shot shot,
-                        const BlobSource& blobs, ProbeHashes& hashes) {
-  shot.light_cache = LightCacheMode::kDeep;
-  shot.light_cache_paths = 2048;
-  const auto core = std::make_shared<const FrameCore>(
-      index, shot, [&](const BlobId& id) { return blobs.read(id); });
-  const Frame training(core, training_shot(shot));
-  RegionCache regions(*index, blobs, kCacheBytes);
-  PageCache pages(kCacheBytes);
-  uint64_t hash = 0;
-  const auto table =
-      std::make_shared<const Bytes>(train_small_light_cache(training.shot, [&](TileSums& film) {
-        LocalTracer(training, blobs, regions, pages).add_samples(0, 1, film);
-        hash = hash_bytes(bytes_of<Sum>(film.sums()));
-      }));
-  const Frame frame(core, shot, table);
-  hashes.ends_paths_in_a_cache = frame.light_cache != nullptr;
-  return hash_of(hash_bytes(*table, hash), hash_of_sums(frame, blobs, hashes.rays));
 }
 
 }  // namespace
@@ -185,15 +153,20 @@ ProbeHashes bake_and_render(const ProbeScene& scene) {
   for (const TexelImage* image : {&scene.sky, &scene.ies_profile})
     blobs.put(encode_image_blob(*image));
   const auto render = [&](const std::shared_ptr<const SceneIndex>& baked, const Shot& shot) {
-    const Frame frame(baked, shot, [&](const BlobId& id) { return blobs.read(id); });
+    const auto core = std::make_shared<const FrameCore>(
+        baked, shot, [&](const BlobId& id) { return blobs.read(id); });
+    const std::shared_ptr<const Bytes> table = train_small_light_cache(core, shot, blobs);
+    if (table) hashes.sums = hash_bytes(*table, hashes.sums);
+    const Frame frame(core, shot, table);
+    hashes.ends_paths_in_a_cache |= frame.light_cache != nullptr;
     hashes.sums = hash_of(hashes.sums, hash_of_sums(frame, blobs, hashes.rays));
   };
   for (const Shot& shot : scene.shots) render(index, shot);
   for (const Shot& shot : scene.shots) {
+    if (shot.light_cache != LightCacheMode::kOff) continue;
     if (&shot == &scene.shots.front() || shot.fog.density > 0 || shot.camera.near_clip > 0)
       render(wide, shot);
   }
-  hashes.sums = hash_of(hashes.sums, hash_of_cached(index, cached_shot(scene), blobs, hashes));
   return hashes;
 }
 

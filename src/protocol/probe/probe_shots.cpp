@@ -154,6 +154,15 @@ Shot redressed(Shot shot) {
   return shot;
 }
 
+// The scene is open, so it takes a fog to send enough paths to the floor for a cache to pay.
+Shot cached(Shot shot, LightCacheMode mode, uint32_t training_paths) {
+  shot.camera = {.position = {-2, 1.5, 2}, .look_at = {0, 1, 0}, .fov = 10};
+  shot.fog = {.density = 0.5};
+  shot.light_cache = mode;
+  shot.light_cache_paths = training_paths;
+  return shot;
+}
+
 Shot misty(Shot shot) {
   shot.camera.motion = {{{0.2, 0, 0}, {0, 0.1, 0}, {0.1, 0, 0}, 3, 0, 0.02, 1, {0.05, 0}},
                         {{{{0, 0.1, 0}, {0.2, 0, 0}, {0, 0, 0.1}, -2, 0, 0.04, 2, {0, 0.1}}, 0.4}}};
@@ -317,6 +326,8 @@ std::vector<Shot> probe_shots(const std::string& sky, const std::string& ies_pro
           beamed(coarse, sky, ies_profile),
           overlapping(lens, true),
           overlapping(lens, false),
+          cached(coarse, LightCacheMode::kOn, kLeastTrainingPaths),
+          cached(coarse, LightCacheMode::kDeep, 2048),
           misty(pinhole)};
 }
 

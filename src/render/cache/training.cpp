@@ -6,7 +6,10 @@
 #include <deque>
 #include <mutex>
 
+#include "base/units.h"
 #include "render/cache/settling.h"
+#include "render/local_tracer.h"
+#include "shading/shot/light_cache_shot.h"
 
 namespace ferry {
 namespace {
@@ -81,16 +84,23 @@ Bytes train_light_cache(const Shot& training, uint64_t memory, const TrainingTra
   return builder.finish();
 }
 
-Bytes train_small_light_cache(const Shot& training, const TrainingTracer& trace) {
-  TileSums film(training.window(), FilmLayout(training));
-  trace(film);
+std::shared_ptr<const Bytes> train_small_light_cache(const std::shared_ptr<const FrameCore>& core,
+                                                     const Shot& shot, const BlobSource& blobs) {
+  constexpr uint64_t kCacheBytes = 512 * kKilobyte;
+  if (!uses_light_cache(shot)) return nullptr;
+  const Frame frame(core, training_shot(shot));
+  const Shot& training = frame.shot;
+  RegionCache regions(*frame.scene, blobs, kCacheBytes);
+  PageCache pages(kCacheBytes);
+  TileSums film(training.window(), frame.film);
+  LocalTracer(frame, blobs, regions, pages).add_samples(0, 1, film);
   const CellLayout layout(training);
   CellSums cells(layout.sums_per_cell());
   layout.for_each_record(film,
                          [&](CacheCell cell, std::span<const Sum> sums) { cells.add(cell, sums); });
   LightCacheBuilder builder(training);
   builder.add(settle_cells(std::move(cells)));
-  return builder.finish();
+  return std::make_shared<const Bytes>(builder.finish());
 }
 
 }  // namespace ferry

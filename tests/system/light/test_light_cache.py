@@ -12,6 +12,7 @@ from usd_volumes import box, smoke, volume
 
 LAMP = {"type": "sphere", "center": [-0.5, 0.6, 0.2], "radius": 0.1, "radiance": [40, 30, 20]}
 FILL = {"type": "point", "position": [0.6, -0.2, 0.5], "intensity": [0.1, 0.2, 0.4]}
+SUN = {"type": "distant", "direction": [0.5, -0.6, -0.6], "irradiance": 3}
 VIEW = {"camera": camera((0, 0, 0.95), (0, -0.2, -1), fov=75), "resolution": [48, 32], "bounces": 8}
 CACHED = {"light_cache": "on", "light_cache_paths": 1 << 17}
 
@@ -137,7 +138,7 @@ class Walls(CacheTest):
 
 
 class Layers(CacheTest):
-    LIGHTS = [LAMP | {"group": "key"}, FILL]
+    LIGHTS = (LAMP | {"group": "key"}, FILL)
     GLOW = (square(), lambert(0, [3, 1, 6]), translate(0.5, 0.99, 0) @ rotate(180, 1, 0, 0) @ scale(0.2), "panel")
 
     def test_groups_passes_and_expressions_have_their_light_and_leave_the_beauty_alone(self):
@@ -184,10 +185,8 @@ class Odds(CacheTest):
 
 
 class Deep(CacheTest):
-    SUN = {"type": "distant", "direction": [0.5, -0.6, -0.6], "irradiance": 3}
-
     def assert_only_deep_is_much_shorter(self, scene):
-        shot = {"camera": camera((0, 0, 3), (0, 0, 0), fov=25), "lights": [self.SUN, {"type": "environment", "radiance": 0.3}]}
+        shot = {"camera": camera((0, 0, 3), (0, 0, 0), fov=25), "lights": [SUN, {"type": "environment", "radiance": 0.3}]}
         deep = {"light_cache": "deep", "light_cache_paths": 1 << 18}
         image, _ = self.assert_like_plain(scene, most_rays=0.6, cached=deep, **shot)
         self.assertEqual(image.attributes["ferry:light_cache"], "deep")
