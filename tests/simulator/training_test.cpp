@@ -20,6 +20,10 @@ class CachedFarm : public CalmFarm {
   Artist& order_cached() {
     BlobShelf none;
     Shot shot = fixed_shot(0, none);
+    // From farther off, too many paths reach the sky for a cache to pay.
+    shot.camera.position.y = 2;
+    shot.camera.position.z = 3;
+    shot.camera.fov = 20;
     shot.light_cache = LightCacheMode::kOn;
     shot.light_cache_paths = 1 << 14;
     shot.samples = 64;
