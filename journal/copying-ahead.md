@@ -3,7 +3,7 @@
 **Topic:** Balance. **Question:** How does a worker get its replicas before the artist waits for them? **Answer:** From the whole farm's heat, which the leader sends after a pilot and when the farm is idle. **Key number:** A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1
 
 **Decision.** The leader sums all visits, and workers buy by that sum as well as by their own. An idle farm copies at a 4,096th of the price, and loads the last scene. Replicas and half of the textures come from a region's second holder.
-Page memory that a scene cannot use goes to its replicas. Regions go by their content. The restraint during the first pass is deleted. **Date:** 2027-01-10. **Status:** in use.
+Page memory that a scene cannot use goes to its replicas. Regions go by their content. **Date:** 2027-01-10. **Status:** in use.
 
 ## The problem
 
@@ -50,6 +50,38 @@ A pilot's visits count for a share of those that they foretell of its frame.
 
 **Wrong guess: that assigned replicas come too late.** They need three reports, which is 5 s on 400 workers. But reports every 0.3 s gave 4.72, 15.5 and 5.40 s, and assigning by the forecast gained as little. It was removed.
 
+With the second holder in use, at 89153539:
+
+| Seconds, cold | Neither the forecast nor the second holder | The second holder | And a quarter | And the whole forecast |
+|---|---|---|---|---|
+| `regatta`, traced | 5.00 | 4.91 | 4.44 | 4.65 |
+| `tavern` | 6.11 | | 4.06 | 3.56 |
+| `cloud`, 8 samples | 5.23 | | 5.25 | 5.73 |
+| `regatta` and `tavern` at once, the later | 12.2 | | 6.4 | |
+| `regatta` after a draft, 20 s and a turn of 8 degrees; the first column has no idle copying | 3.41 | | 1.71 | |
+| The model's `waterfront` with textures, on 48 workers of four threads, two to a machine | 8.29 | | 5.27 | 5.30 |
+| The model's `market`, on 32 workers of two threads; its pilot; its first preview | 14.4; 0.2; 5.5 | 13.6; 0.2; 3.8 | 13.5; 1.1; 8.6 | 13.7; 0.4; 9.0 |
+
+To count a worker's own visits 0.4 times and its retries 0.3 times gave `regatta` 4.14 s with under half the bytes, and with retries at 0.2 that `waterfront` 5.37 s with three quarters. Sending large answers of pages past the relays gave it 5.42 s. Neither was taken.
+
+## On real machines
+
+400 workers of one thread, at a33d1f8d, which had no restraint and no limit on the forecast. The earlier figures are 98a71f27's, from other machines on which a warm frame took as long. Each is one run, with no pause between frames.
+
+| Seconds; GB of replicas | Before | a33d1f8d |
+|---|---|---|
+| Cold `waterfront` | 29.8; 38 | **35.9; 80** |
+| `market`, new | 85.9; 207 | 89.9; 238 |
+| A new view's working frame: `regatta` | 26.7; 57 | 23.9; 43 |
+| `tavern` | 21.7; 58 | 22.8; 72 |
+| `fur` | 28.6; 36 | 28.0; 49 |
+| `cloud` | 42.7; 150 | 41.1; 139 |
+
+**The aims of 1.5 times were missed, and the cold frame was slower.** Its first preview took 20 s in place of 11, its workers waited for pages for 12% of their time in place of 2, and four pilots took 2.2 to 4.4 s. Copies had crowded out rays.
+**The wrong guess** was to trust the simulator's seconds over its bytes. It too had doubled `waterfront`'s replicas and delayed `market`'s preview, but its copies are three times too cheap.
+
+So the restraint is back, and a forecast now covers at most 65,536 paths for each worker, which is a fifth of what that `waterfront` had. The limit does not touch the traced frames above. Neither change was measured when this was written.
+
 ## Which controllers can go
 
 | Seconds, cold | `regatta`, traced | `market`, the model | `waterfront`, the model |
@@ -61,8 +93,7 @@ A pilot's visits count for a share of those that they foretell of its frame.
 | No rent for stragglers | 7.23 | | |
 | Twice the forecast, and retries and stragglers count nothing | 5.34 | | |
 
-The restraint is deleted. It had gained nothing on real machines either ([eager-replicas.md](eager-replicas.md)), and the pilot now gives the first picture. The other two pay, and stay.
-Without it the first whole preview came 0.14 s later in both frames. So in mid-frame only the price and the limit of 16 fetches keep copies from crowding out rays, also for a job that has no pilot.
+The assigned replicas and the rent pay, and stay. The restraint seemed not to, and 89153539 deleted it. [Real machines](#on-real-machines) brought it back, so **no controller was deleted.**
 
 ## Tight workers
 
@@ -82,6 +113,22 @@ A worker gave 16% of its memory to pages even if its scene had no textures. That
 
 A first frame still made up to twice the hops of a second, because its replicas came late. These regions have about 100 KB. During the first pass only two were fetched at once, and each waited behind two turns of tracing for its hash.
 A blob of one chunk is now checked on the loop.
+
+All the changes together, at 89153539, by turns with 20354d84. A time limit cut the third new runs of the forest and of `textures`. One crop of each second frame was verified, and the kernel killed no worker.
+
+| Seconds | First frame, before | After | Second frame, before | After |
+|---|---|---|---|---|
+| The forest | 4.83, 4.56, 5.10 | 3.41, 4.15 | 3.55, 3.70, 3.91 | 3.63, 3.65 |
+| The hall | 4.29, 4.49, 5.05 | 3.90, 4.33, 4.43 | 4.04, 4.06, 4.26 | 3.67, 4.01, 4.01 |
+| The stage | 2.80, 2.94, 3.35 | 2.51, 2.64, 2.94 | 2.70, 2.63, 2.89 | 2.20, 2.42, 2.23 |
+| `uneven` | 4.62, 5.00, 4.35 | 4.42, 4.26, 4.70 | 4.49, 3.63, 3.75 | 3.96, 4.50, 3.75 |
+| `instances` | 5.76, 5.62, 6.29 | 5.55, 5.62, 5.54 | 5.35, 5.34, 5.98 | 4.83, 5.27, 5.77 |
+| `slivers` | 6.04, 6.07, 6.59 | 5.85, 6.53, 6.47 | 5.33, 4.96, 5.31 | 4.34, 5.30, 4.54 |
+| `cheap` | 2.25, 2.21, 2.17 | 1.99, 2.07, 2.06 | 2.00, 1.91, 1.91 | 1.68, 1.66, 1.71 |
+| `textures` | 4.99, 5.06, 5.85 | 5.83, 5.24 | 4.79, 4.33, 4.66 | 4.65, 4.86 |
+
+**The aim of 1.4 times was missed:** first frames are 0.9 to 1.3 times as fast. A second frame, which has all its replicas, took over three quarters of the time of a first, so copying alone could not reach it. The rest is tracing, hops, and workers that are idle for up to two fifths of the frame.
+To count each visit four times gave the hall 3.72 s, the stage 2.54 and `uneven` 4.48, in one run each. A copy within one machine is cheap, so the price might follow the link.
 
 ## Texture pages
 

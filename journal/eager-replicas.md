@@ -3,7 +3,7 @@
 **Topic:** Balance. **Question:** How does a worker come to hold its whole view? **Answer:** A region enters each machine once, and is bought sooner. **Key number:** A modelled `market` makes 0.25 hops a path, down from 1.8
 
 **Decision.** Referral trees follow failure domains. A visit pays for 384 bytes of a copy; the model chose 1,024, and [real machines](#on-real-machines) did not agree. A worker fetches up to 16 regions at once, four from one
-server, but two during a first pass. **Date:** 2027-01-08. **Status:** in use, but for the restraint during a first pass ([copying-ahead.md](copying-ahead.md)).
+server, but two during a first pass. **Date:** 2027-01-08. **Status:** in use.
 
 ## The problem
 

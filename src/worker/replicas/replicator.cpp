@@ -11,11 +11,20 @@ constexpr Duration kReviewPeriod = 50ms;
 constexpr size_t kLeastFetches = 4;
 constexpr size_t kMostFetches = 16;
 constexpr ptrdiff_t kMostFetchesFromASupplier = 4;
+// Many fetches fill the network's queues, in which the first preview's rays would then wait. So
+// until those have stopped coming there are few, not counting any that are overdue.
+constexpr size_t kFetchesDuringAPreview = 2;
+constexpr Duration kOverdue = 300ms;
+constexpr Duration kPreviewSilence = 300ms;
+constexpr Duration kLongestPreview = 4s;
 // Only one in this many turns of the later jobs is counted.
 constexpr uint64_t kLaterTurnsForOne = 8;
 // An early stage's visits count for this share of those that it foretells of its frame. The rest is
 // doubt: a region that only some tiles see is of no use to most workers.
 constexpr float kForeseenShare = 0.25F;
+// A forecast need only last until each worker's own rays have taught it better. A longer one has
+// all workers copy what few of them need. See journal/copying-ahead.md.
+constexpr float kMostForeseenPathsPerWorker = 65'536;
 // A job that comes finds little in its way on the ports.
 constexpr size_t kIdleFetches = 2;
 
@@ -37,13 +46,17 @@ Replicator::Replicator(const WorkerContext& context, JobStats& stats, BlobFetche
       forwarded_(index_.regions().size()) {}
 
 void Replicator::note(const Turn& turn) {
-  const auto& [job, is_first, routes, visits, retries, time, guest_share] = turn;
+  const auto& [job, is_first, routes, visits, retries, time, guest_share, is_first_pass] = turn;
   const auto is_here = [&](uint32_t region) {
     return turn.routes.workers[region] == context_.cluster.number;
   };
   for (const auto& [region, count] : visits) traced_[region] += is_here(region) ? count : 0;
   note_heat(turn);
   if (is_first) put_first(job);
+  if (is_first && is_first_pass) {
+    previewing_until_ =
+        std::min(context_.runtime.now() + kPreviewSilence, first_job_since_ + kLongestPreview);
+  }
   const bool has_weight = is_first || ++later_turns_ % kLaterTurnsForOne == 0;
   // Until the cache is full, the jobs do not compete for it.
   if (has_weight || !policy_.is_full()) {
@@ -71,7 +84,10 @@ void Replicator::note_heat(const Turn& turn) {
   if (stage != owner_of(stage) && (turn.is_first_job || !policy_.is_full())) {
     const Shot& shot = turn.job.frame->shot;
     const uint64_t paths = uint64_t{shot.window().area()} * shot.samples;
-    weight = kForeseenShare * static_cast<float>(turn.job.frame_paths) / static_cast<float>(paths);
+    const auto workers = static_cast<float>(context_.cluster.live_workers.size());
+    weight = min(kForeseenShare * static_cast<float>(turn.job.frame_paths),
+                 kMostForeseenPathsPerWorker * workers) /
+             static_cast<float>(paths);
     is_forecast_ = true;
   }
   for (const auto& [region, count] : turn.visits) {
@@ -92,6 +108,7 @@ ReplicaSize Replicator::room() const {
 void Replicator::put_first(const LoadedJob& job) {
   if (first_job_ == job_number(job.id)) return;
   first_job_ = job_number(job.id);
+  first_job_since_ = context_.runtime.now();
   scene_->regions.reset_reread_bytes();
   // An earlier stage has another size, but its rays go where its frame's will.
   if (!is_a_frame(job_number(job.id))) return;
@@ -306,10 +323,15 @@ void Replicator::drop(uint32_t region) {
 
 // Each fetch may have a chunk on its way in, beside the room that its replica has reserved.
 bool Replicator::may_fetch_more() const {
-  if (is_idle()) return fetches_.size() < kIdleFetches;
+  const Instant now = context_.runtime.now();
   uint64_t bytes = 0;
-  for (const auto& entry : fetches_)
-    bytes += min(index_.regions()[entry.first].bytes, kBlobChunkBytes);
+  size_t timely = 0;
+  for (const auto& [region, fetch] : fetches_) {
+    bytes += min(index_.regions()[region].bytes, kBlobChunkBytes);
+    timely += size_t{now - fetch.since < kOverdue};
+  }
+  if (is_idle()) return fetches_.size() < kIdleFetches;
+  if (now < previewing_until_ && timely >= kFetchesDuringAPreview) return false;
   return fetches_.size() < kLeastFetches ||
          (fetches_.size() < kMostFetches && bytes < context_.budget.sending);
 }
@@ -320,8 +342,9 @@ void Replicator::buy() {
   if (plan == nullptr || plan->suppliers->size() != servers_->size()) return;
   const ServerTable& suppliers = *plan->suppliers;
   const auto can_fetch = [&](uint32_t region) {
-    const auto supplier_of = [](const auto& entry) { return entry.second; };
-    return std::ranges::count(fetches_, suppliers[region], supplier_of) < kMostFetchesFromASupplier;
+    return std::ranges::count(fetches_, suppliers[region], [](const auto& entry) {
+             return entry.second.supplier;
+           }) < kMostFetchesFromASupplier;
   };
   while (may_fetch_more()) {
     const auto purchase = policy_.next(room(), can_fetch);
@@ -336,7 +359,7 @@ void Replicator::buy() {
     if (holders.empty()) continue;
     replica_cache_.reserve(region);
     for (const uint32_t displaced : purchase->displaced) drop(displaced);
-    fetches_[region] = suppliers[region];
+    fetches_[region] = {suppliers[region], context_.runtime.now()};
     fetch_replica(context_, fetcher_, scene_, replica_cache_, region, std::move(holders),
                   lifetime_.guard([this, region](FetchedReplica fetched) {
                     finish(region, std::move(fetched));

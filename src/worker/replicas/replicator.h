@@ -33,6 +33,7 @@ class Replicator {
     std::span<const RegionVisits> retries;  // By incoming rays that had to leave again at once.
     Duration time;
     double guest_share;  // The part of `time` that went on rays from other workers.
+    bool is_first_pass = false;
   };
 
   Replicator(const WorkerContext& context, JobStats& stats, BlobFetcher& fetcher,
@@ -58,6 +59,11 @@ class Replicator {
   std::optional<ByteView> find_blob(const BlobId& id) const { return replica_cache_.find_blob(id); }
 
  private:
+  struct Fetch {
+    WorkerNumber supplier;
+    Instant since;
+  };
+
   ReplicaSize room() const;
   bool is_idle() const { return has_idle_heat_ && !context_.cluster.is_tracing(); }
   void note_heat(const Turn& turn);
@@ -102,7 +108,9 @@ class Replicator {
   bool is_reading_ = false;
   bool changed_ = false;  // Whether there are changes to publish.
   Instant last_told_;
-  std::map<uint32_t, WorkerNumber> fetches_;  // The supplier of each region that is on its way.
+  Instant first_job_since_;
+  Instant previewing_until_;
+  std::map<uint32_t, Fetch> fetches_;  // By region.
   CoalescingTimer next_review_;
   Lifetime lifetime_;
 };

@@ -232,7 +232,8 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
   const double guest_share =
       static_cast<double>(taken - started) / static_cast<double>(max<size_t>(taken + started, 1));
   if (parked) bundles.insert(bundles.begin(), std::move(parked->hits));
-  if (bundles.front().pass() == 0) last_preview_turn_ = context_.runtime.now();
+  const bool is_first_pass = bundles.front().pass() == 0;
+  if (is_first_pass) last_preview_turn_ = context_.runtime.now();
   const std::shared_ptr<const Routes> routes = current_routes(job, context_.cluster);
   meter_.begin_turn(context_.runtime.now());
   const bool is_urgent = home_.is_urgent(job_number(job.id));
@@ -244,8 +245,8 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
       [tracer, parked, routes, turn] {
         return tracer->trace(*turn, *routes, parked ? &parked->texels : nullptr);
       },
-      [this, job, routes, tracer, turn, taken, started, guest_share,
-       is_urgent](Result<TraceOutput> result) {
+      [this, job, routes, tracer, turn, taken, started, guest_share, is_urgent,
+       is_first_pass](Result<TraceOutput> result) {
         std::erase(turns_, turn);
         if (is_urgent) --urgent_turns_;
         FERRY_ASSERT(result.value.has_value());
@@ -257,7 +258,7 @@ void RayPlane::trace(const LoadedJob& job, std::vector<Bundle> bundles,
         home_.note_turn(job.id, started, result.value->rays, time);
         if (Replicator* replicator = replicators_.find(job.scene->index->id().hex())) {
           replicator->note({job, loader_.is_first_of_its_scene(job), *routes, result.value->visits,
-                            result.value->retries, time, guest_share});
+                            result.value->retries, time, guest_share, is_first_pass});
         }
         if (tracer->meter().is_stopped() && !result.value->error_is_final)
           result.value->error.clear();

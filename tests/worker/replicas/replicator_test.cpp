@@ -23,7 +23,7 @@ class ReplicatorTest : public ::testing::Test {
 
   // Has rays need every region, which the workers from 2 on serve by turns. Those answer no call,
   // so this returns how many fetches have begun after `time`.
-  size_t fetches_from_silent_servers(WorkerNumber count, Duration time) {
+  size_t fetches_from_silent_servers(WorkerNumber count, bool is_first_pass, Duration time) {
     std::map<WorkerNumber, ClusterView::Peer> live = {{1, {WorkerParts::address_of(1)}}};
     for (WorkerNumber number = 2; number < 2 + count; ++number) {
       silent_.emplace_back(world_, number).process.pause();
@@ -38,7 +38,8 @@ class ReplicatorTest : public ::testing::Test {
     }
     worker_.serve_from(servers);
     for (; time > 0ms; time -= 50ms) {
-      worker_.replicators.find(scene_)->note({worker_.job(), true, *routes(), visits, {}, 1ms, 0});
+      worker_.replicators.find(scene_)->note(
+          {worker_.job(), true, *routes(), visits, {}, 1ms, 0, is_first_pass});
       world_.run_for(50ms);
     }
     assign(0, 2, true, 0ms);  // That publishes the replicas that are on their way.
@@ -142,7 +143,15 @@ TEST_F(ReplicatorTest, DoesWithoutAReplicaThatCannotBeHad) {
 }
 
 TEST_F(ReplicatorTest, GivesASlowServerOnlyAFewOfItsFetches) {
-  EXPECT_EQ(fetches_from_silent_servers(2, 200ms), 8);
+  EXPECT_EQ(fetches_from_silent_servers(2, false, 200ms), 8);
+}
+
+TEST_F(ReplicatorTest, FetchesLittleDuringAPreview) {
+  EXPECT_EQ(fetches_from_silent_servers(3, true, 200ms), 2);
+}
+
+TEST_F(ReplicatorTest, IsNotHeldUpByOverdueFetchesDuringAPreview) {
+  EXPECT_GE(fetches_from_silent_servers(3, true, 1s), 6);
 }
 
 TEST_F(ReplicatorTest, CopiesWhatTheLeaderAssignsToIt) {
