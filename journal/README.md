@@ -46,7 +46,7 @@ the commits that it cites.
 |---|---|---|---|
 | [balance](balance.md) | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
-| [copying-ahead](copying-ahead.md) | How does a worker get its replicas before the artist waits for them? | From the whole farm's heat, which the leader sends after a pilot and when the farm is idle. | A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1 |
+| [copying-ahead](copying-ahead.md) | How does a worker get its replicas before the artist waits for them? | From the whole farm's heat, which the leader sends when the farm is idle. | A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1 |
 | [eager-replicas](eager-replicas.md) | How does a worker come to hold its whole view? | A region enters each machine once, and is bought sooner. | A modelled `market` makes 0.25 hops a path, down from 1.8 |
 | [large-films](large-films.md) | Why was a 16K frame on two workers traced at a fifth of the rate? | Each plan walked all of a worker's tiles; now it looks only at those that it changes. | 0.76 of an HD frame's rays a CPU second, up from 0.18 |
 | [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |

@@ -1,8 +1,8 @@
 # Copying before the rays need it
 
-**Topic:** Balance. **Question:** How does a worker get its replicas before the artist waits for them? **Answer:** From the whole farm's heat, which the leader sends after a pilot and when the farm is idle. **Key number:** A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1
+**Topic:** Balance. **Question:** How does a worker get its replicas before the artist waits for them? **Answer:** From the whole farm's heat, which the leader sends when the farm is idle. **Key number:** A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1
 
-**Decision.** The leader sums all visits, and workers buy by that sum as well as by their own. An idle farm copies at a 4,096th of the price, and loads the last scene. Replicas and half of the textures come from a region's second holder.
+**Decision.** The leader sums all visits, and idle workers buy by that sum. A forecast from the pilot lost on real machines. An idle farm copies at a 4,096th of the price, and loads the last scene. Replicas and half of the textures come from a region's second holder.
 Page memory that a scene cannot use goes to its replicas. Regions go by their content. **Date:** 2027-01-10. **Status:** in use.
 
 ## The problem
@@ -80,7 +80,10 @@ To count a worker's own visits 0.4 times and its retries 0.3 times gave `regatta
 **The aims of 1.5 times were missed, and the cold frame was slower.** Its first preview took 20 s in place of 11, its workers waited for pages for 12% of their time in place of 2, and four pilots took 2.2 to 4.4 s. Copies had crowded out rays.
 **The wrong guess** was to trust the simulator's seconds over its bytes. It too had doubled `waterfront`'s replicas and delayed `market`'s preview, but its copies are three times too cheap.
 
-So the restraint is back, and a forecast now covers at most 65,536 paths for each worker, which is a fifth of what that `waterfront` had. The limit does not touch the traced frames above. Neither change was measured when this was written.
+On the same machines 0.2.0 then took 29.2 s cold with 36 GB, and 18.8 s for a new seed with 3.9 GB, where a33d1f8d took 20.2 s and copied 19. A repeated `tavern` copied 66 GB during its pilot.
+The farm's mean includes regions that only a few workers need, and a warm frame has no idle core to copy them with.
+
+**So the forecast was removed, the restraint is back, and heat counts only while the farm is idle.** 5722a195 is the last commit with the forecast. This final form was not timed when this was written, and the figures above for idle copying and for tight workers are from before it.
 
 ## Which controllers can go
 
@@ -153,6 +156,7 @@ Both scenes are still charged for what they share, so two frames of a shot that 
 ## What is left
 
 - Charge shared regions once, on the workers and in the leader's turns.
+- Copy for a job that is still queued. A forecast would have to say which workers need a region, and not only how many visits it gets.
 - Let a push run a pilot of its first shot, so that a farm has heat before its first job.
 - Send rays to a worker on the same machine that has the region. Simulated, that gained 7% beside a relay grid that follows the machines.
 - A hot region's textures still leave from only two machines. To spread them further, a texture needs holders of its own.

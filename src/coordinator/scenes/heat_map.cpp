@@ -25,7 +25,6 @@ void HeatMap::hear(const pb::Traffic& traffic, Instant now) {
   }
   work_ +=
       Duration(min<uint64_t>(traffic.work_microseconds(), Duration(kHalfLifeOfVisits).count()));
-  has_forecast_ |= traffic.is_forecast();
   has_news_ = true;
   last_heard_ = now;
 }
@@ -40,16 +39,9 @@ bool HeatMap::review(const Farm& farm, Instant now) {
     if (const float most = std::ranges::max(visits_); most > enough) fade(enough / most);
   }
   has_new_view_ = false;
-  if (farm.is_idle && has_news_ && now - last_heard_ >= kQuietTime) {
-    has_news_ = false;
-    publish(farm.workers, farm.price * kIdlePrice);
-  } else if (has_forecast_ && now - last_published_ >= heartbeat_spacing(farm.workers)) {
-    publish(farm.workers, farm.price / 4);
-  } else {
-    return false;
-  }
-  has_forecast_ = false;
-  last_published_ = now;
+  if (!farm.is_idle || !has_news_ || now - last_heard_ < kQuietTime) return false;
+  has_news_ = false;
+  publish(farm.workers, farm.price * kIdlePrice);
   return true;
 }
 

@@ -8,8 +8,8 @@ namespace ferry {
 
 // How often the whole farm's rays have lately visited each of a scene's regions, whichever worker
 // traced them. A worker sees only as far as its rays get before they leave, so the farm knows what
-// a view needs long before any one worker does. The workers are told at two moments: when an early
-// stage of a job foretells its frame's visits, and when the farm has fallen idle.
+// a view needs long before any one worker does. The workers are told when the farm has
+// fallen idle.
 class HeatMap {
  public:
   struct Farm {
@@ -37,10 +37,8 @@ class HeatMap {
   std::vector<float> visits_;  // Empty until the scene has been traced.
   Duration work_{};            // Of all the workers, since the visits last faded.
   bool has_new_view_ = false;
-  bool has_forecast_ = false;  // This and the next are of what has not been published.
-  bool has_news_ = false;
+  bool has_news_ = false;  // That has not been published.
   Instant last_heard_;
-  Instant last_published_;
   pb::Heat plan_;
 };
 

@@ -194,7 +194,6 @@ void HeldScene::review_heat(bool is_farm_idle, bool is_latest) {
       static_cast<double>(region_bytes) / context_.options.replicas.rent_bytes};
   if (!heat_.review(farm, now)) return;
   heat_revision_ = context_.plan.stamp();
-  if (!is_farm_idle) return;
   *record_.mutable_heat() = heat_.plan();
   if (heat_saved_at_ && now - *heat_saved_at_ < kUseRecordPeriod) return;
   heat_saved_at_ = now;

@@ -19,6 +19,7 @@ RentOrBuy::RentOrBuy(const ReplicaCache& replica_cache, double rent_bytes)
     : replica_cache_(replica_cache),
       rent_bytes_(static_cast<float>(rent_bytes)),
       visits_(replica_cache.scene().regions().size()),
+      heat_(visits_.size()),
       assigned_(visits_.size()) {}
 
 void RentOrBuy::set_assigned(std::span<const uint32_t> regions) {
@@ -27,12 +28,13 @@ void RentOrBuy::set_assigned(std::span<const uint32_t> regions) {
 }
 
 void RentOrBuy::forget(uint32_t region) {
-  visits_[region] = 0;
+  visits_[region] = heat_[region] = 0;
   assigned_[region] = false;
 }
 
 float RentOrBuy::visits(uint32_t region) const {
-  return assigned_[region] ? kAssignedVisits : visits_[region];
+  if (assigned_[region]) return kAssignedVisits;
+  return max(visits_[region], is_idle_ ? heat_[region] : 0);
 }
 
 float RentOrBuy::worth(uint32_t region) const {

@@ -23,8 +23,9 @@ class RentOrBuy {
   explicit RentOrBuy(const ReplicaCache& replica_cache, double rent_bytes = kRentBytes);
 
   void note_visits(uint32_t region, float count) { visits_[region] += count; }
-  // The region's visits count as no fewer than those of the farm's average worker.
-  void note_heat(uint32_t region, float count) { visits_[region] = max(visits_[region], count); }
+  // While the farm is idle, a region's visits count as no fewer than the farm's average worker's.
+  void note_heat(uint32_t region, float count) { heat_[region] = count; }
+  void clear_heat() { heat_.assign(heat_.size(), 0); }
   // While the farm is idle, regions that have paid only kIdlePrice are bought too. They displace
   // nothing, and leave half of the room to texture pages and kept hits.
   void set_idle(bool is_idle) { is_idle_ = is_idle; }
@@ -71,6 +72,7 @@ class RentOrBuy {
   const ReplicaCache& replica_cache_;
   const float rent_bytes_;
   std::vector<float> visits_;
+  std::vector<float> heat_;
   std::vector<bool> assigned_;
   Duration work_since_fading_{};
   std::vector<uint32_t> candidates_;  // The best is last.

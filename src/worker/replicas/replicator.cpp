@@ -19,12 +19,6 @@ constexpr Duration kPreviewSilence = 300ms;
 constexpr Duration kLongestPreview = 4s;
 // Only one in this many turns of the later jobs is counted.
 constexpr uint64_t kLaterTurnsForOne = 8;
-// An early stage's visits count for this share of those that it foretells of its frame. The rest is
-// doubt: a region that only some tiles see is of no use to most workers.
-constexpr float kForeseenShare = 0.25F;
-// A forecast need only last until each worker's own rays have taught it better. A longer one has
-// all workers copy what few of them need. See journal/copying-ahead.md.
-constexpr float kMostForeseenPathsPerWorker = 65'536;
 // A job that comes finds little in its way on the ports.
 constexpr size_t kIdleFetches = 2;
 
@@ -79,20 +73,9 @@ void Replicator::note(const Turn& turn) {
 // A ray that is sent on counts only where it is traced, so the farm's sum does not depend on
 // routes.
 void Replicator::note_heat(const Turn& turn) {
-  const uint32_t stage = job_number(turn.job.id);
-  float weight = 1;
-  if (stage != owner_of(stage) && (turn.is_first_job || !policy_.is_full())) {
-    const Shot& shot = turn.job.frame->shot;
-    const uint64_t paths = uint64_t{shot.window().area()} * shot.samples;
-    const auto workers = static_cast<float>(context_.cluster.live_workers.size());
-    weight = min(kForeseenShare * static_cast<float>(turn.job.frame_paths),
-                 kMostForeseenPathsPerWorker * workers) /
-             static_cast<float>(paths);
-    is_forecast_ = true;
-  }
   for (const auto& [region, count] : turn.visits) {
     if (turn.routes.workers[region] == context_.cluster.number)
-      heat_[region] += weight * static_cast<float>(count);
+      heat_[region] += static_cast<float>(count);
   }
   work_ += turn.time / context_.options.threads;
   has_idle_heat_ = false;
@@ -147,6 +130,7 @@ void Replicator::apply(const pb::ReplicaAssignments& plan) {
 }
 
 void Replicator::apply(const pb::Heat& heat) {
+  policy_.clear_heat();
   for (int i = 0; i < min(heat.regions_size(), heat.visits_size()); ++i) {
     if (heat.regions(i) < index_.regions().size() && is_a_count(heat.visits(i)))
       policy_.note_heat(heat.regions(i), heat.visits(i));
@@ -159,7 +143,7 @@ void Replicator::describe(pb::Heartbeat& heartbeat, double congestion) {
   const Instant now = context_.runtime.now();
   const bool is_traced = planned_.servers(index_) != nullptr;
   const bool is_due = now - last_told_ >= traffic_period(context_.cluster.live_workers.size());
-  if (room().copied == 0 || (is_traced ? !is_due && !is_forecast_ : heat_.empty())) return;
+  if (room().copied == 0 || (is_traced ? !is_due : heat_.empty())) return;
   last_told_ = now;
   pb::Traffic& traffic = *heartbeat.add_traffic();
   traffic.set_scene(index_.id().hex());
@@ -175,7 +159,6 @@ void Replicator::describe(pb::Heartbeat& heartbeat, double congestion) {
     traffic.mutable_heat()->add_visits(visits);
   }
   traffic.set_work_microseconds(std::exchange(work_, {}).count());
-  traffic.set_is_forecast(std::exchange(is_forecast_, false));
   for (const uint32_t region : assigned_) {
     if (replica_cache_.is_at_hand(region)) traffic.add_assigned_at_hand(region);
   }
@@ -204,7 +187,8 @@ void Replicator::inherit(const Replicator& other) {
   for (uint32_t region = 0; region < index_.regions().size(); ++region) {
     const auto twin = theirs.find(index_.regions()[region].blob);
     if (twin == theirs.end()) continue;
-    policy_.note_heat(region, other.policy_.recent_visits(twin->second));
+    const float lead = other.policy_.recent_visits(twin->second) - policy_.recent_visits(region);
+    policy_.note_visits(region, max(lead, 0.0F));
     twins.emplace_back(region, twin->second);
   }
   if (twins.empty() || !follow_servers()) return;

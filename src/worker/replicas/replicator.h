@@ -15,13 +15,8 @@ namespace ferry {
 // (coordinator/scenes/hot_region_balancer.h). Replicas only save time: they are not durable copies,
 // and if one cannot be fetched, rays go to the region's server. Each loaded scene has a Replicator.
 //
-// The whole farm's visits count too (coordinator/scenes/heat_map.h), so a region may be copied
-// before any of this worker's rays has needed it. While the farm is idle, the Replicator also
-// copies regions that would not pay in mid-frame, and reads the served regions from the disk.
-//
-// Replicas are chosen mainly for the scene's first job in the lineup. Later jobs run when the first
-// is blocked on a congested server. If their rays counted in full, they would take over the cache
-// just then, and would hide the congestion from the leader.
+// While the farm is idle, the whole farm's visits count too (coordinator/scenes/heat_map.h). The
+// Replicator then copies regions that would not pay in mid-frame, and reads the served regions.
 class Replicator {
  public:
   // The measurements of one turn of a compute thread.
@@ -92,9 +87,8 @@ class Replicator {
   std::vector<uint32_t> assigned_;
   RouteOverrides route_overrides_;
   std::vector<uint64_t> traced_;  // The rays traced here, by region.
-  // This and the next five cover the time since the last report to the leader.
+  // This and the next four cover the time since the last report to the leader.
   std::map<uint32_t, float> heat_;
-  bool is_forecast_ = false;
   Duration work_{};
   VisitCounter forwarded_;
   Duration busy_{};

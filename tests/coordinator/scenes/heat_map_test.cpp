@@ -11,11 +11,10 @@ using ::testing::ElementsAre;
 
 class HeatMapTest : public ::testing::Test {
  protected:
-  void hear(uint32_t region, float visits, bool is_forecast = false, Duration work = {}) {
+  void hear(uint32_t region, float visits, Duration work = {}) {
     pb::Traffic traffic;
     traffic.mutable_heat()->add_regions(region);
     traffic.mutable_heat()->add_visits(visits);
-    traffic.set_is_forecast(is_forecast);
     traffic.set_work_microseconds(work.count());
     heat_.hear(traffic, now_);
   }
@@ -40,15 +39,8 @@ TEST_F(HeatMapTest, TellsAQuietFarmOnceOfAnAverageWorkersVisits) {
   EXPECT_FALSE(publishes_after(1min, true));
 }
 
-TEST_F(HeatMapTest, TellsABusyFarmAtOnceOfAForecastThatMayPay) {
-  hear(2, 10, true);
-  hear(5, 3000, true);
-  EXPECT_TRUE(publishes_after(1s, false));
-  EXPECT_THAT(heat_.plan().regions(), ElementsAre(5));
-}
-
 TEST_F(HeatMapTest, FadesAsTheWorkersTraceAndAtANewView) {
-  for (int worker = 0; worker < 10; ++worker) hear(5, 1000, false, kHalfLifeOfVisits);
+  for (int worker = 0; worker < 10; ++worker) hear(5, 1000, kHalfLifeOfVisits);
   EXPECT_TRUE(publishes_after(1s, true));
   EXPECT_THAT(heat_.plan().visits(), ElementsAre(500));
   heat_.change_view();

@@ -82,11 +82,11 @@ TEST_F(RentOrBuyTest, BuysOnceTheRentWouldHavePaidForTheCopy) {
   }
 }
 
-TEST_F(RentOrBuyTest, TheFarmsHeatPaysOnceHoweverOftenItIsHeard) {
+TEST_F(RentOrBuyTest, TheFarmsHeatPaysOnlyWhileTheFarmIsIdle) {
   const uint32_t region = plain_.back();
-  for (int i = 0; i < 3; ++i) policy_.note_heat(region, static_cast<float>(price(region) - 1));
+  policy_.note_heat(region, static_cast<float>(100 * price(region)));
   EXPECT_EQ(shop(kGigabyte), 0);
-  policy_.note_heat(region, static_cast<float>(price(region)));
+  policy_.set_idle(true);
   EXPECT_EQ(shop(kGigabyte), 1);
 }
 

@@ -82,11 +82,9 @@ TEST_F(ReplicatorTest, CopiesARegionThatItsRaysOftenNeedAndThenKeepsThoseRays) {
   EXPECT_EQ(routes(), routes()) << "nothing has changed, so nothing is built again";
 }
 
-TEST_F(ReplicatorTest, CopiesWhatTheFarmForeseesAndTheLukewarmOnlyWhileIdle) {
+TEST_F(ReplicatorTest, CopiesByTheFarmsHeatOnlyWhileIdle) {
   hear_heat(3, 100'000);
-  hear_heat(4, 1);
-  EXPECT_NE(routes()->replicas[3], nullptr);
-  EXPECT_EQ(routes()->replicas[4], nullptr);
+  EXPECT_EQ(routes()->replicas[3], nullptr);
   worker_.context.cluster.lineup.clear();
   hear_heat(4, 1);
   EXPECT_NE(routes()->replicas[4], nullptr);
@@ -98,7 +96,7 @@ TEST_F(ReplicatorTest, AJobFindsOnlyTwoOfAnIdleFarmsCopiesInItsWayAndNoMoreBegin
   heat.set_scene(scene_);
   for (uint32_t region = 0; region < worker_.scene.index->regions().size(); ++region) {
     heat.mutable_heat()->add_regions(region);
-    heat.mutable_heat()->add_visits(0.1F);
+    heat.mutable_heat()->add_visits(100'000);
   }
   std::vector<uint32_t> lineup = std::exchange(worker_.context.cluster.lineup, {});
   server_.process.pause();
@@ -116,6 +114,7 @@ TEST_F(ReplicatorTest, AJobFindsOnlyTwoOfAnIdleFarmsCopiesInItsWayAndNoMoreBegin
 }
 
 TEST_F(ReplicatorTest, IgnoresHeatThatMakesNoSense) {
+  worker_.context.cluster.lineup.clear();
   hear_heat(1'000'000, 100'000);
   for (const float visits : {NAN, INFINITY, -1.0F}) hear_heat(3, visits);
   EXPECT_TRUE(worker_.job().scene->replicas.empty());
