@@ -18,7 +18,7 @@ constexpr double kDoubt = 2;
 // this many cubes.
 constexpr int kReachOfAFace = 2;
 
-// A surface is black if so many paths find this many times less light than a cell has.
+// A surface is black if so many paths find this many times less light than others near it.
 constexpr double kLeastBlackPaths = 4;
 constexpr double kContrastOfBlack = 1000;
 
@@ -48,6 +48,9 @@ struct Finding {
   bool is_darker(const Finding& other, double times) const {
     return light * times * other.weight < other.light * weight;
   }
+  bool is_black_beside(const Finding& other) const {
+    return paths >= kLeastBlackPaths && is_darker(other, kContrastOfBlack);
+  }
 
   double paths = 0;
   double weight = 0;
@@ -62,6 +65,7 @@ class Faces {
       if (block.cell(row).kind() == CacheCell::Kind::kMatte)
         faces_.push_back({block.cell(row), Finding(block.sums(row))});
     }
+    for (const Face& face : faces_) whole_[face.cell.facing()].add(face.finding);
   }
 
   // Whether two faces that lie back to back run through the cell's cube, of which one is far the
@@ -79,7 +83,9 @@ class Faces {
       if ((is_own && cell.kind() == CacheCell::Kind::kMatte) || by_facing[dark].paths == 0)
         continue;
       const Finding& lit = by_facing[bright];
-      if (by_facing[dark].is_darker(lit, kContrastOfBlack)) return true;
+      // One black path is common anywhere, but not if the whole block agrees with it.
+      if (by_facing[dark].is_black_beside(lit) || whole_[dark].is_darker(lit, kContrastOfBlack))
+        return true;
       Finding doubted = by_facing[dark];
       if (lit.weight > 0) doubted.add_like(lit, kDoubt);
       if (doubted.is_darker(lit, kContrastOfAWall)) return true;
@@ -89,13 +95,20 @@ class Faces {
 
   // Whether the cell's own surface is all but black to one side, within its cube or just beyond.
   // That shows a wall which no path has hit.
-  bool go_black_beside(CacheCell cell, const Finding& own) const {
+  bool go_black_beside(CacheCell cell) const {
     if (cell.kind() != CacheCell::Kind::kMatte) return false;
+    // To judge by the cell's own light would bar the lucky cells and keep the others, and so
+    // darken.
+    Finding around;
+    for (const Face& face : faces_) {
+      if (face.cell.facing() == cell.facing() && face.cell.key() != cell.key())
+        around.add(face.finding);
+    }
     const auto begin_black = [&](const auto& slabs) {
       Finding all;
       return std::ranges::any_of(slabs, [&](const Finding& slab) {
         all.add(slab);
-        return all.paths >= kLeastBlackPaths && all.is_darker(own, kContrastOfBlack);
+        return all.is_black_beside(around);
       });
     };
     for (int axis = 0; axis < 3; ++axis) {
@@ -129,6 +142,7 @@ class Faces {
   };
 
   std::vector<Face> faces_;
+  std::array<Finding, 64> whole_;  // For each facing.
 };
 
 // The rows from `first` on are the bins of one cell of odds. Returns the row after them.
@@ -164,8 +178,7 @@ void settle_block(CellSums cells, CellSums& settled) {
       const bool is_deep = cell.kind() == CacheCell::Kind::kDeep;
       if (sums[CellLayout::kCount] < (is_deep ? kLeastDeepPaths : CellLayout::kLeastPaths)) {
         if (rank + 1 < CacheCell::kRanks) left.add(cell.at_rank(rank + 1), sums);
-      } else if (!is_deep &&
-                 (faces.have_a_wall_through(cell) || faces.go_black_beside(cell, Finding(sums)))) {
+      } else if (!is_deep && (faces.have_a_wall_through(cell) || faces.go_black_beside(cell))) {
         barred[CellLayout::kCount] = sums[CellLayout::kCount];
         settled.add(cell, barred);
       } else {
