@@ -1,6 +1,6 @@
 # The light cache
 
-**Topic:** Shading and lights. **Question:** How does an interior get clean several times sooner, with equal bits on any farm? **Answer:** Paths end in a table that an ordinary film of one sample trains. **Key number:** 10.5 rays a path become 3.5 in `market`
+**Topic:** Shading and lights. **Question:** How does an interior get clean several times sooner, with equal bits on any farm? **Answer:** Paths end in a table that an ordinary film of one sample trains. **Key number:** A clean `market` 3.1 times sooner at 1920 x 1080, against an aim of 8
 
 **Decision:** `light_cache` is an option of a shot, and is off by default. **Date:** 2027-01-10. **Status:** in use. The farm's side is in [job-stages](job-stages.md).
 
@@ -60,7 +60,7 @@ with the wall along an axis, at 30 degrees, and at 12 degrees with a sixteenth o
 | In place of that doubt, a few dark paths need a far higher contrast. And a path goes on if it comes from a place that is 256 times darker than its cell | 160, 260, 360 | 153 |
 | The same, or if it comes from a barred cell | 140, 210, 260 | 180 |
 | The same, or from an untrained one, which cast 5.4 rays a path for 3.1 | 0, 0, 17 | |
-| That higher contrast with no rule for where a path comes from. And a cell is barred if its own surface goes black beside it. **This is kept** | 0, 80, 120 | 152 |
+| That higher contrast with no rule for where a path comes from. And a cell is barred if its own surface goes black beside it. The kept rule grew from this | 0, 80, 120 | 152 |
 
 What still leaks is [an open bug](bugs/light-cache-leaks-at-a-slanting-wall.md).
 
@@ -81,7 +81,30 @@ Cutting later, at the seventh fibre or the 21st collision, cost 1.4 to 1.6 times
 
 ## The result
 
-Not yet measured at 4K.
+**The aims were missed, and the benchmark was not run as it is meant to be.** No quiet machine was free. These are from a busy one, where times move by a quarter, at 1920 x 1080 with a harbor of 300 MB:
+
+    bench/time_to_clean.py CASE --resolution 1920x1080 --patches 32 --side 32 --reference 192
+
+The patches are those that the rules were tuned to. Such small ones have noise of their own, which counts against the limit on a patch's mean. That limit decided the kitchen and `market`.
+
+| Case | Rays a path | Raw: clean at, times sooner | Denoised | Mean | Aim, raw and denoised |
+|---|---|---|---|---|---|
+| Kitchen | 6.8 to 3.4 | 48 samples, 2.0 | 48, 1.8 | -0.2% | 8, 3 |
+| `market` | 10.5 to 3.3 | 56, 3.1 | Never: a patch is 3.3% off | +0.6% | 8, 3 |
+| The flat | 7.9 to 4.7 | Never: a patch is 12% off | Never | +2.5% | No loss |
+| *Before the last change to barring:* | | | | | |
+| `street` | 5.7 to 3.5 | 40, 2.5 | 70, 1.4 | +0.8% | 3 |
+| Coffee | 3.6: the table is empty | The plain frame, after a training of 1% of its time | | | No loss |
+| The hall, not tuned to | 8.7 to 2.9 | 24, 6.4 | Never: 4% more error | +0.2% | No loss |
+| The Cornell box, not tuned to | 3.5 to 2.0 | 34, 2.8 | 40, 1.8 | +0.2% | No loss |
+
+By the mean error alone, which the prototype used, `market` equals 64 plain samples at about 24, and the kitchen at about 19. `tavern`, `regatta`, `waterfront` and `dusk` were not run.
+`deep` was run only as above: `fur` and `cloud` had about the mean error of 64 plain samples at 16, for a third of the time a path, with a patch 4% off. One denoised crop of `fur` showed no blocks.
+
+The flat was 4.4% too dark at first, with a patch 24% off. A cell was barred if its own light was far above a black neighbour's, which removed the lucky cells and kept the others. Mending that used the flat,
+so it no longer counts as untuned. It is [now too bright](bugs/light-cache-brightens-past-barred-cells.md).
+
+Trusting a black wall only from four paths on gave `market` 4.5 and 2.7, within every limit, but leaked 120 and 370 millionths. The rule that is kept also trusts one black path if its whole block agrees, and leaks 0, 80 and 170.
 
 ## Wrong guesses
 
@@ -92,7 +115,8 @@ Not yet measured at 4K.
 
 ## What is left
 
-- The 95th percentile of the blocks decides most cases, and it is set by glossy surfaces and direct light, which the cache does not shorten. More shadow rays at the first surface, or odds that heed gloss, would come next.
+- Run the benchmark at 4K, on a quiet machine and with a new `--draw`. Mend the brightening past barred cells first, since it may be what holds `market` at the limit on patches.
+- After that limit, the 95th percentile of the blocks decides. It seems to be set by glossy surfaces and direct light, which the cache does not shorten. More shadow rays at the first surface, or odds that heed gloss, would come next.
 - A firefly in the training lights a whole cell. Moving a cell's excess to its parent would need a second moment in each cell.
 - The open leak, and `deep` has no rule for thin walls at all.
 - Flicker was measured between seeds, and over eight positions of a camera in a small room. No animation of a character was rendered.

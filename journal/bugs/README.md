@@ -9,6 +9,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
+- [A light cache is a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
 - [A light cache leaks a little light through a slanting thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)

@@ -2,7 +2,7 @@
 
 **Status:** open. **Kind:** wrong answer. **Reproductions:** `test_light_cache.Walls.test_no_light_leaks_through_a_thin_wall`, at 12 degrees.
 
-**How it showed.** A camera sees a lit room and a sealed one, with a wall of no thickness between them. With a training of 16,384 paths the sealed room has 0.012% of its neighbour's light, and the test allows 0.01%.
+**How it showed.** A camera sees a lit room and a sealed one, with a wall of no thickness between them. With a training of 16,384 paths the sealed room has 0.017% of its neighbour's light, and the test allows 0.01%.
 With 262,144 paths, which is the least that Ferry chooses, it has 0.008% at 30 degrees, and none if the wall runs along an axis.
 
 **Found by.** The cache's author, with that test.
