@@ -161,9 +161,9 @@ class Bench:
         corners = numpy.random.default_rng(options.draw).integers(
             (self.width - options.side, self.height - options.side), size=(options.patches, 2)
         )
-        shot = {"resolution": [self.width, self.height], "spp": counts[-1], "bounces": 8, "seed": seed}
+        shot: dict[str, object] = {"resolution": [self.width, self.height], "spp": counts[-1], "bounces": 8, "seed": seed}
         shot |= {"light_cache": mode, "replaces": ["aovs"], "aovs": ["albedo", "normal"]}
-        job = {"scene": str(self.scene), "shot": shot | ({"base": self.case.shot} if self.case.shot else {})}
+        job: dict[str, object] = {"scene": str(self.scene), "shot": shot | ({"base": self.case.shot} if self.case.shot else {})}
         job |= {"patches": corners.tolist(), "side": options.side, "counts": counts}
         (self.folder / "job.json").write_text(json.dumps(job | {"prefix": str(stem), "threads": options.threads}))
         report = subprocess.check_output([options.build / "trace_patches", self.folder / "job.json"])
