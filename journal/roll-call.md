@@ -40,7 +40,9 @@ One run each. The machine is the one that serves most rays, and is lost half-way
 | The hall on six real workers that lose one, without replicas, on a busy machine | 7.4 | 9.8, killed | 10.5, with 20% retried |
 | That with the old code | 9.1 | 8.7, killed | 10.1, with 7% |
 
-The real seconds are mostly noise, and every image was exact. The 48 workers were never idle after the loss, so what it costs is the work that passes through the machine before the leader takes it out: 1.4 s, or 3 s if it is frozen.
+On 400 real workers at `wide`, a frame whose hottest machine was frozen took 21.4 s and retried 1.4% of its paths. Three warm frames of the same kind took 19.8 to 20.8 s.
+
+The hall's seconds are mostly noise, and every image of it was exact. The 48 workers were never idle after the loss, so what it costs is the work that passes through the machine before the leader takes it out: 1.4 s, or 3 s if it is frozen.
 On 1,000 workers the loss raised the frame's messages from 0.9 to 3.5 million, reports and roll calls together. Those workers were mostly idle, and an idle worker sends at once. Both grow with the square of the farm.
 To tell homes of a death only through the plan, and to let each row answer as one, would be next.
 

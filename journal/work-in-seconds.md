@@ -45,3 +45,6 @@ Now a claim is an ordinary theft that names its pieces. A keeper that has under 
 front of its patch, since the back is what others will claim.
 
 The simulator does not show the sag at a size that can be afforded, and there the new rule costs 2%: `skyline` on 48 workers was relit in 7.61 and 7.45 s, against 7.49 and 7.29, since 86 and 89% of the rays were reused, against 90 and 92%.
+
+On 400 real workers at `wide`, with all the other changes of a33d1f8d, four relights took 14.5 to 17.4 s. Workers were idle for 8 to 11% of them, and 43 to 51% of the rays were reused. An earlier release had been idle for 14 to 27% on another day,
+with one machine's network in trouble, so this rule's own gain is not known. The last 5% of the samples took 0.5 to 1.6 s in the finals of that run, which took 14 to 90 s. Two drafts took 1.6 and 1.1 s.
