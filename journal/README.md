@@ -34,7 +34,7 @@ the commits that it cites.
 | [packets-and-windows](packets-and-windows.md) | Why did links crawl on 400 workers? | They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. | A p99 delay of 0.7 s on one machine, down from 13.5 |
 | [page-proxies](page-proxies.md) | How do 400 workers get the pages of one texture? | Through caches on the relay grid, chosen by a hash. | A cold preview takes 10 s, down from 26 |
 | [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
-| [roll-call](roll-call.md) | When does a home start an attempt again? | When it has asked every worker, and none has its rays. | On busy disks a frame casts under 1.5 times its rays, down from 2.9 to 3.7 |
+| [roll-call](roll-call.md) | When does a home start an attempt again? | When it has asked every worker, and none has its rays. | On busy disks a frame that is not stopped casts at most 1.2 times its rays, down from 2.9 to 3.7 |
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
 | [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
 | [transport](transport.md) | When does a message leave, and by which link? | By one flush policy, over a relay grid 24 wide. | 1.5 M messages a frame on 400 workers, down from 2.5 M |

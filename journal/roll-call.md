@@ -1,6 +1,6 @@
 # Telling lost rays from late ones
 
-**Topic:** Rays between workers. **Question:** When does a home start an attempt again? **Answer:** When it has asked every worker, and none has its rays. **Key number:** On busy disks a frame casts under 1.5 times its rays, down from 2.9 to 3.7
+**Topic:** Rays between workers. **Question:** When does a home start an attempt again? **Answer:** When it has asked every worker, and none has its rays. **Key number:** On busy disks a frame that is not stopped casts at most 1.2 times its rays, down from 2.9 to 3.7
 
 **Date:** 2027-01-10. **Status:** in use.
 
@@ -28,6 +28,8 @@ That deleted `LeastPatience`, the list of abandoned attempts, the rule for a hom
 | And nobody is judged slow while most disks are | Fails. Every ray had been cast once after 60 s, and the keepers were then blamed while they saved their tiles |
 | And blame waits for 20 calls to the median disk | Two timings of four pass. In the others one turn read regions for over two minutes |
 | For 100 calls | All eight pass |
+
+That all eight passed was partly luck. Where the kills take both copies of a region, the job is stopped and drops its rays, so [the bug](bugs/busy-disks-repeat-work.md) is open again.
 
 ## What a lost machine costs
 
