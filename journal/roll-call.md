@@ -1,6 +1,6 @@
 # Telling lost rays from late ones
 
-**Topic:** Rays between workers. **Question:** When does a home start an attempt again? **Answer:** When it has asked every worker, and none has its rays. **Key number:** On busy disks a frame casts under 1.5 times its rays, down from 2.9 to 3.7
+**Topic:** Rays between workers. **Question:** When does a home start an attempt again? **Answer:** When it has asked every worker, and none has its rays. **Key number:** On busy disks a frame that is not stopped casts at most 1.2 times its rays, down from 2.9 to 3.7
 
 **Date:** 2027-01-10. **Status:** in use.
 
@@ -29,6 +29,8 @@ That deleted `LeastPatience`, the list of abandoned attempts, the rule for a hom
 | And blame waits for 20 calls to the median disk | Two timings of four pass. In the others one turn read regions for over two minutes |
 | For 100 calls | All eight pass |
 
+That all eight passed was partly luck. Where the kills take both copies of a region, the job is stopped and drops its rays, so [the bug](bugs/busy-disks-repeat-work.md) is open again.
+
 ## What a lost machine costs
 
 One run each. The machine is the one that serves most rays, and is lost half-way. The old code was not run in the simulator beside this.
@@ -40,7 +42,9 @@ One run each. The machine is the one that serves most rays, and is lost half-way
 | The hall on six real workers that lose one, without replicas, on a busy machine | 7.4 | 9.8, killed | 10.5, with 20% retried |
 | That with the old code | 9.1 | 8.7, killed | 10.1, with 7% |
 
-The real seconds are mostly noise, and every image was exact. The 48 workers were never idle after the loss, so what it costs is the work that passes through the machine before the leader takes it out: 1.4 s, or 3 s if it is frozen.
+On 400 real workers at `wide`, a frame whose hottest machine was frozen took 21.4 s and retried 1.4% of its paths. Three warm frames of the same kind took 19.8 to 20.8 s.
+
+The hall's seconds are mostly noise, and every image of it was exact. The 48 workers were never idle after the loss, so what it costs is the work that passes through the machine before the leader takes it out: 1.4 s, or 3 s if it is frozen.
 On 1,000 workers the loss raised the frame's messages from 0.9 to 3.5 million, reports and roll calls together. Those workers were mostly idle, and an idle worker sends at once. Both grow with the square of the farm.
 To tell homes of a death only through the plan, and to let each row answer as one, would be next.
 
