@@ -17,7 +17,7 @@ from instances import PROGRAM_BYTES, ROOT, SCENE_SHARE
 
 sys.path.append(str(ROOT / "tests/system"))
 
-from local_farm import LocalFarm  # noqa: E402
+from local_farm import LocalFarm
 
 # The samples of each scene make frames of about the same length.
 SAMPLES = {"cheap": 64, "uneven": 4, "slivers": 2, "instances": 4, "textures": 8, "forest": 8, "hall": 16, "stage": 32}

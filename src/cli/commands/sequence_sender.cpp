@@ -18,7 +18,13 @@ constexpr std::chrono::seconds kTimeToFreeAScene{15};
 }  // namespace
 
 void SequenceOptions::add_to(CLI::App& command) {
-  const auto take = [this](const std::string& pattern) { write = pattern; };
+  const auto take = [this, &command](const std::string& pattern) {
+    // With `excludes`, these would make the option's line of help too wide.
+    for (const char* option : {"--ocio", "--ocio-display", "--ocio-view", "--ocio-space"}) {
+      if (command.count(option) > 0) throw CLI::ExcludesError("--write", option);
+    }
+    write = pattern;
+  };
   command
       .add_option_function<std::string>(
           "--write", take,
@@ -26,8 +32,7 @@ void SequenceOptions::add_to(CLI::App& command) {
           "sq10/beauty.####.exr. A frame whose file is that very image is not traced again")
       ->type_name("PATTERN")
       ->needs("--frames")
-      ->excludes("--output", "--stats", "--display", "--supersede", "--ocio", "--ocio-display",
-                 "--ocio-view", "--ocio-space");
+      ->excludes("--output", "--stats", "--display", "--supersede");
   command
       .add_flag("--keep-scenes", keeps_scenes,
                 "Keep each frame's scene as long as an image, so that `ferry refine` can add "

@@ -1,8 +1,8 @@
 #include "client/outputs/frame_writer.h"
 
 #include <future>
-#include <thread>
 
+#include "base/system/detached_thread.h"
 #include "client/finishing/denoiser.h"
 #include "client/finishing/farm_denoiser.h"
 #include "client/jobs.h"
@@ -80,7 +80,7 @@ void FrameWriter::start(std::function<Answer()> work, Done done, Answer if_busy)
   if (calls_.size() >= kMostWriterThreads)
     return runtime_.after({}, std::bind_front(std::move(done), std::move(if_busy)));
   calls_[++last_call_] = std::move(done);
-  std::thread([this, call = last_call_, work = std::move(work)] {
+  start_detached_thread([this, call = last_call_, work = std::move(work)] {
     Answer answer;
     try {
       answer = work();
@@ -88,7 +88,7 @@ void FrameWriter::start(std::function<Answer()> work, Done done, Answer if_busy)
       answer.trouble = explain_caught(caught);
     }
     runtime_.post([this, call, answer] { calls_.extract(call).mapped()(answer); });
-  }).detach();
+  });
 }
 
 void FrameWriter::inspect(pb::SequenceOrder order, Done done) {
