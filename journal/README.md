@@ -34,7 +34,7 @@ the commits that it cites.
 | [packets-and-windows](packets-and-windows.md) | Why did links crawl on 400 workers? | They kept packets of 2 KB, and BBR throttled them. Packets grow again, and links use Reno. | A p99 delay of 0.7 s on one machine, down from 13.5 |
 | [page-proxies](page-proxies.md) | How do 400 workers get the pages of one texture? | Through caches on the relay grid, chosen by a hash. | A cold preview takes 10 s, down from 26 |
 | [rays-by-region](rays-by-region.md) | What if a ray's region is on disk? | Rays wait, and one read serves them all. | Up to nine tenths fewer reads |
-| [roll-call](roll-call.md) | When does a home start an attempt again? | When it has asked every worker, and none has its rays. | On busy disks a frame casts under 1.5 times its rays, down from 2.9 to 3.7 |
+| [roll-call](roll-call.md) | When does a home start an attempt again? | When it has asked every worker, and none has its rays. | On busy disks a frame that is not stopped casts at most 1.2 times its rays, down from 2.9 to 3.7 |
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
 | [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
 | [transport](transport.md) | When does a message leave, and by which link? | By one flush policy, over a relay grid 24 wide. | 1.5 M messages a frame on 400 workers, down from 2.5 M |
@@ -46,7 +46,7 @@ the commits that it cites.
 |---|---|---|---|
 | [balance](balance.md) | How is every worker kept busy? | By work stealing, with speculation on overdue pieces. | The busiest worker does 1.05 times the mean on `waterfront`, down from 1.62 |
 | [balancing-controllers](balancing-controllers.md) | Which balancing mechanisms pay? | Each was switched off in turn, and three were deleted. | Without assigned replicas `market` beside small jobs takes 13.9 s, not 7.8 |
-| [copying-ahead](copying-ahead.md) | How does a worker get its replicas before the artist waits for them? | From the whole farm's heat, which the leader sends after a pilot and when the farm is idle. | A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1 |
+| [copying-ahead](copying-ahead.md) | How does a worker get its replicas before the artist waits for them? | From the whole farm's heat, which the leader sends when the farm is idle. | A simulated `market` takes 7.9 s after a draft and a pause, in place of 16.1 |
 | [eager-replicas](eager-replicas.md) | How does a worker come to hold its whole view? | A region enters each machine once, and is bought sooner. | A modelled `market` makes 0.25 hops a path, down from 1.8 |
 | [large-films](large-films.md) | Why was a 16K frame on two workers traced at a fifth of the rate? | Each plan walked all of a worker's tiles; now it looks only at those that it changes. | 0.76 of an HD frame's rays a CPU second, up from 0.18 |
 | [market](market.md) | Can `market` be made faster on 400 workers? | Hardly. Replicas for each row of workers lost on real machines, and three controllers were deleted. | 61.7 s, against an aim of 45 |
@@ -160,7 +160,7 @@ the commits that it cites.
 | [fog-as-an-object](fog-as-an-object.md) | Which render layer has the fog? | The one that shows the object `fog`. | Layers add up to the beauty, and had come to 1.79 times it |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |
-| [light-cache](light-cache.md) | How does an interior get clean several times sooner, with equal bits on any farm? | Paths end in a table that an ordinary film of one sample trains. | 10.5 rays a path become 3.5 in `market` |
+| [light-cache](light-cache.md) | How does an interior get clean several times sooner, with equal bits on any farm? | Paths end in a table that an ordinary film of one sample trains. | A clean `market` 3.1 times sooner at 1920 x 1080, against an aim of 8 |
 | [light-shaping](light-shaping.md) | How are IES profiles and gobos sampled? | The last node of the light tree weighs each spot by its true beam. | Noise of 0.04 under 169 downlights, down from 0.16 |
 | [light-tree](light-tree.md) | How is one light chosen from 100,000? | By a tree that weighs each cluster's mean light, and not a bound on it. | Noise of 0.22, down from 1.04 |
 | [linking](linking.md) | How are lights linked to objects, and objects hidden, with no bake? | By one filter in the hit test, and a light tree for each list of objects. | Under 1% more instructions in a shot that links nothing |
