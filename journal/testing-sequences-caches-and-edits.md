@@ -9,7 +9,7 @@ The new promises are rows P168 to P187 of [the list](../tools/history/promises.m
 
 - **A stale scene** (P183, a33d1f8d). When the first user of an image was hidden, memos kept the image's former name. The id then differed from a bake's, and so did 349 pixels, probably where two faces were coplanar.
   a434685a mends it, and both cases now give the bake's id. Random edits found it: each push followed three blind changes to a stage of some 60 units, whose prims take their materials, prototypes, collections, animations and fields from other units.
-- **A faint leak** (P180). A sealed room beside a lit one is exactly black in a plain frame. With an early cache it had sparks, with 0.016% of the lit room's light behind a sheet, 0.025% behind a slab and 0.08% behind a wavy wall.
+- **A faint leak** (P180). A sealed room beside a lit one is exactly black in a plain frame. With an early cache it had sparks, with 0.016% of the lit room's light behind a sheet, 0.025% behind a slab and 0.08% behind a wavy wall. At a2928fd1 those are 0, 0.001% and 0.005%.
   [The bug](bugs/light-cache-leaks-at-a-slanting-wall.md) is open.
 - **Missed:** the cache of a33d1f8d was too bright in fog, which its author found. The tester's fog was too thin to show it.
 
@@ -23,6 +23,10 @@ The new promises are rows P168 to P187 of [the list](../tools/history/promises.m
 | a33d1f8d | 10102 | A grove, the menagerie and names; late rays, packet loss, narrow links and slow nodes | An etcd member's `one-way` | 12 | 4,341 | 458 |
 | a33d1f8d | 10103 | No replicas; kills and packet loss | A worker's `partial-cut` | 8 | 865 | 77 |
 | a33d1f8d | 10103 | The same | A worker's `one-way` | 6 | 702 | 60 |
+
+**The first run was repeated on a2928fd1, and was stopped before its end, for want of time.** It had 9 faults, some 3,100 commands and 229 jobs. The fault that stayed cut a coordinator off from all the workers, and the other one took the lead.
+From then on nearly every `ferry wait -o` took 10 s, even for a finished image of 16 x 16 pixels. The likely cause is that clients try the cut coordinator's gateway first; nobody has checked that, or whether 0.2.0 does the same.
+So the last sweep had fetched only 183 images, all exact. The checker reports `jobs_complete` as broken for the jobs that were not fetched, and kept the other rules that it could judge. Caps, the census and the nodes' recovery were not judged.
 
 Another load and checker ran on a33d1f8d, with seed 10201, a store, secrets and a restore. It kept 46 rules, and reported P56 as broken. That load is out of date: it puts each try's shot file in a new folder, and
 `--supersede` now goes by a file's whole path. The run was not repeated.
@@ -47,6 +51,8 @@ Another load and checker ran on a33d1f8d, with seed 10201, a store, secrets and 
 | P98 | a33d1f8d | A 0.2.0 farm with a finished, a running and a paused job, upgraded among kills | All exact |
 | P93 | 0838419e | The last workers had notice as the store lost half its objects, in seven ways | All 307 objects were there each time |
 | P134 | 0838419e | Nodes saw a former copy of the store, in five ways | Four backups refused, and one in the true store |
+| P177, P181 | a2928fd1 | The three artists again, in cgroups of 96 MB, through 14 faults | 185 of 185 equal, 22 verified; peak 79 MB |
+| P169, P172, P183 to P185 | a2928fd1 | The furry character's sequence with a worker destroyed, the nine edits, and both stale cases | All equal, and 8 frames unchanged |
 
 Not tried: outputs in a bucket or on a full disk, a sequence through a restore, `--denoise` with `--write`, and the cache's flicker.
 
@@ -57,4 +63,4 @@ Nothing asserted that a run with no fault traces nothing twice. And two tests of
 
 ## What to do next
 
-Give `tools/history` clients that use `--write` and `--light-cache`, with rules for P168 to P181. Put the blind edits into `test_usd_memos.py`, since its list of chosen edits missed the stale scene.
+Repeat the run of seed 10101 to its end, and find those 10 s. Give `tools/history` clients that use `--write` and `--light-cache`, with rules for P168 to P181. Put the blind edits into `test_usd_memos.py`, since its list of chosen edits missed the stale scene.
