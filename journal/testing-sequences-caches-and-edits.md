@@ -24,9 +24,9 @@ The new promises are rows P168 to P187 of [the list](../tools/history/promises.m
 | a33d1f8d | 10103 | No replicas; kills and packet loss | A worker's `partial-cut` | 8 | 865 | 77 |
 | a33d1f8d | 10103 | The same | A worker's `one-way` | 6 | 702 | 60 |
 
-**The first run was repeated on a2928fd1, and was stopped before its end, for want of time.** It had 9 faults, some 3,100 commands and 229 jobs. The fault that stayed cut a coordinator off from all the workers, and the other one took the lead.
+**The first run was repeated on a2928fd1, and was stopped before its end, for want of time.** It had 9 faults, 3,175 commands and 230 jobs. The fault that stayed cut a coordinator off from all the workers, and the other one took the lead.
 From then on nearly every `ferry wait -o` took 10 s, even for a finished image of 16 x 16 pixels. The likely cause is that clients try the cut coordinator's gateway first; nobody has checked that, or whether 0.2.0 does the same.
-So the last sweep had fetched only 183 images, all exact. The checker reports `jobs_complete` as broken for the jobs that were not fetched, and kept the other rules that it could judge. Caps, the census and the nodes' recovery were not judged.
+So the last sweep had not reached 15 jobs. Every image that was fetched is exact. The checker reports `jobs_complete` as broken for those 15, and kept the other rules that it could judge. Caps, the census and the nodes' recovery were not judged.
 
 Another load and checker ran on a33d1f8d, with seed 10201, a store, secrets and a restore. It kept 46 rules, and reported P56 as broken. That load is out of date: it puts each try's shot file in a new folder, and
 `--supersede` now goes by a file's whole path. The run was not repeated.
