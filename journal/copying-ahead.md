@@ -83,7 +83,7 @@ To count a worker's own visits 0.4 times and its retries 0.3 times gave `regatta
 On the same machines 0.2.0 then took 29.2 s cold with 36 GB, and 18.8 s for a new seed with 3.9 GB, where a33d1f8d took 20.2 s and copied 19. A repeated `tavern` copied 66 GB during its pilot.
 The farm's mean includes regions that only a few workers need, and a warm frame has no idle core to copy them with.
 
-**So the forecast was removed, the restraint is back, and heat counts only while the farm is idle.** 5722a195 is the last commit with the forecast. This final form was not timed when this was written, and the figures above for idle copying and for tight workers are from before it.
+**So the forecast was removed, the restraint is back, and heat counts only while the farm is idle.** 5722a195 is the last commit with the forecast. [On 400 real workers](wide-beside-the-release.md) this final form is as fast as 0.2.0, and idle copying gained nothing on a farm whose room was already in use. The figures above for idle copying and for tight workers are from before it.
 
 ## Which controllers can go
 
