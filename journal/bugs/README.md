@@ -10,6 +10,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
+- [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A light cache is a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
 - [A light cache leaks a little light through a slanting thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)

@@ -1,0 +1,19 @@
+# Twelve small frames on a simulated farm that is short of memory outlast their time
+
+**Status:** open. **Kind:** slowness. **Reproductions:** `ferry_simulator --verbose --seed 1229`, at a2928fd1.
+
+**How it showed.** Four artists order three frames each, of two scenes that do not fit in the workers' memory together. The faults end after about 180 s. 6,766 s later one job is still running, at 73%.
+No image is wrong, and the job has never stood still for as long as the simulator allows. The same seed passed just after a33d1f8d, but its test took three times as long as any of its siblings.
+
+**Found by.** The suite of mixed faults.
+
+**Cause.** Not found. The two scenes take turns, and jobs are often stopped for others. Each stop [discards the rays in flight](stops-outrun-long-paths.md), and [tiny workers](tiny-workers-outlast-the-simulator.md) have few in flight.
+Nobody has checked whether 20354d84 was much quicker with this seed. If it was, suspect [the smaller pieces](../work-in-seconds.md) or [the roll call](../roll-call.md).
+
+**Fix.** None yet.
+
+**Test.** `simulator.Simulation/MixedFaults.KeepThePromises/5` expects this one seed to run out of time, and to fail in no other way. Its limit, workload and seeds are as they were.
+
+**Cost.** None.
+
+**Attempts to break it.** None.
