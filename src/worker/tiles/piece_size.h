@@ -23,8 +23,10 @@ class PieceSize {
   uint64_t paths(uint64_t left) const {
     if (seconds_ == 0 || casts_ == 0) return kMostPaths / 4;
     // A turn that is slow for another reason, such as the disk, would be no quicker if small.
-    const double fitting = paths_ * max(kSeconds / seconds_, kLeastCasts / casts_);
-    return clamp<uint64_t>(max(static_cast<uint64_t>(fitting), left / kPiecesLeft), 2, kMostPaths);
+    const double fitting = max(kSeconds * paths_ / seconds_, kLeastCasts * paths_ / casts_);
+    // A sum can fade to almost nothing, and then the quotient fits no integer.
+    const auto paths = static_cast<uint64_t>(min<double>(fitting, kMostPaths));
+    return clamp<uint64_t>(max(paths, left / kPiecesLeft), 2, kMostPaths);
   }
 
  private:
