@@ -138,7 +138,6 @@ pb::JobPlan* Stage::add_to_plan(WorkerNumber worker, uint64_t since, const std::
   if (is_traced_) *plan.mutable_images() = record.images();
   for (const BlobId& id : endangered_) plan.add_endangered()->set_id(id.hex());
   plan.set_samples(shot_.samples);
-  plan.set_frame_paths(record.pixels() * record.samples());
   plan.set_refines(refined_);
   plan.set_tracing(is_traced_);
   plan.set_frame_bytes(record.frame_bytes());

@@ -63,7 +63,6 @@ void JobLoader::apply(const pb::JobPlan& plan) {
   // A malformed id is refused here, since a later review would have nobody to throw to.
   for (const pb::BlobRef& blob : blobs_of(plan)) blob_id(blob);
   Job& job = jobs_[job_number(plan.job())] = {plan, {plan.job()}};
-  job.loaded.frame_paths = plan.frame_paths();
   job.plan.clear_tiles();
   job.plan.clear_shot_text();
   const ByteView text = bytes_of(plan.shot_text());

@@ -64,7 +64,6 @@ struct LoadedJob {
   std::shared_ptr<const ServerTable> servers;
   ViewKey view;
   std::shared_ptr<CastTable> casts;  // Those of that view. If it is null, none are kept.
-  uint64_t frame_paths = 0;          // As in pb::JobPlan.
   std::shared_ptr<const ServerTable> suppliers;  // As in pb::ServerChanges.
 };
 
