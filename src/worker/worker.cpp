@@ -114,7 +114,7 @@ class Worker::Parts {
       case pb::Request::kDenoise: return denoising_.serve(request.denoise(), respond);
       case pb::Request::kMakeLightCache: return folder_.make(request.make_light_cache(), respond);
       case pb::Request::kFoldCells: return folder_.serve(request.fold_cells(), respond);
-      case pb::Request::kSteal: return respond(stealer_.serve(request.steal()));
+      case pb::Request::kSteal: return respond(scheduler_.serve(request.steal()));
       case pb::Request::kListStolen: return respond(home_.list_stolen(request.list_stolen()));
       case pb::Request::kRollCall: return rays_.serve(request.roll_call(), std::move(respond));
       case pb::Request::kBake:

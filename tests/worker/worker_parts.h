@@ -134,7 +134,7 @@ struct WorkerParts {
          if (request.has_list_stolen()) return respond(home.list_stolen(request.list_stolen()));
          if (!request.has_steal()) return storage.serve(std::move(request), respond);
          ++steals_heard;
-         respond(stealer.serve(request.steal()));
+         respond(scheduler.serve(request.steal()));
        },
        [this](const pb::Envelope& notice) { scheduler.receive(notice.traced_piece()); },
        {},

@@ -8,8 +8,8 @@
 namespace ferry {
 
 // The stolen pieces that this worker was the first to trace, in each of its recent views. It has
-// kept their hits, so it can trace them under new lights sooner than anybody else. The pieces of its
-// own tiles that others were the first to trace are here too. The pieces' jobs are of no account.
+// kept their hits, so it can trace them under new lights sooner than anybody else. The pieces' jobs
+// are of no account.
 class FormerPieces {
  public:
   struct View {

@@ -211,10 +211,12 @@ uint64_t TileScheduler::paths_left(JobId job) const {
   return patch == patches_.end() ? 0 : patch->second.next.samples_left() * kTileSide * kTileSide;
 }
 
-uint64_t TileScheduler::paths_in_all(JobId job) const {
+float TileScheduler::share_left(JobId job) const {
   const LoadedJob* loaded = loader_.ready_by_id(job);
   if (loaded == nullptr) return 0;
-  return keeper_.own_tiles(job).size() * loaded->frame->shot.samples * kTileSide * kTileSide;
+  const uint64_t all =
+      keeper_.own_tiles(job).size() * loaded->frame->shot.samples * kTileSide * kTileSide;
+  return static_cast<float>(paths_left(job)) / static_cast<float>(max<uint64_t>(all, 1));
 }
 
 Wait TileScheduler::cause_of_waiting() const {
@@ -233,15 +235,15 @@ Wait TileScheduler::cause_of_waiting() const {
   return are_many ? Wait::kForPieces : Wait::kForMemory;
 }
 
-pb::Response TileScheduler::serve(const pb::Steal& request, float share_left) {
+pb::Response TileScheduler::serve(const pb::Steal& request) {
   pb::Response response;
   const auto thief = static_cast<WorkerNumber>(request.thief());
   if (context_.cluster.address_of(thief) == nullptr || thief == context_.cluster.number)
     return response;
-  if (!request.claims().empty()) return serve_claims(request, share_left);
+  if (!request.claims().empty()) return serve_claims(request);
   const LoadedJob* job = loader_.ready_by_id(request.job());
   if (job == nullptr) return response;
-  const bool is_behind = share_left > request.share_left();
+  const bool is_behind = share_left(job->id) > request.share_left();
   const WorkRank bound{job->id, is_behind ? kNoPass : request.before_pass()};
   const uint64_t wanted =
       min<uint64_t>(request.paths(), max(request.threads(), 1U) * paths_in_a_piece(job->id) / 2);
@@ -257,14 +259,15 @@ pb::Response TileScheduler::serve(const pb::Steal& request, float share_left) {
 
 // A keeper that is still loading the job puts claims off. So does one that is well ahead of the
 // thief, unless the thief has left their pass.
-pb::Response TileScheduler::serve_claims(const pb::Steal& request, float share_left) {
+pb::Response TileScheduler::serve_claims(const pb::Steal& request) {
   pb::Response response;
   response.set_tiles_left(request.claims_size());
   const LoadedJob* job = loader_.ready_by_id(request.job());
   if (job == nullptr || !patches_.contains(job->id)) return response;
   patches_.at(job->id).is_claimed = true;
   const uint32_t pass = pass_of(request.claims(0).first_sample(), job->frame->shot.samples);
-  if (pass >= request.before_pass() && share_left < kShareToPutOffClaims * request.share_left())
+  if (pass >= request.before_pass() &&
+      share_left(job->id) < kShareToPutOffClaims * request.share_left())
     return response;
   response.clear_tiles_left();
   const auto thief = static_cast<WorkerNumber>(request.thief());

@@ -43,18 +43,18 @@ class TileScheduler {
   std::optional<Piece> take(JobId job);
   // The pass of the piece that `take` would give, or kNoPass if there is none.
   uint32_t next_pass(JobId job) const;
-  // The paths of this keeper's tiles, and those of them that nobody has begun, as if every tile
-  // were full size.
-  uint64_t paths_in_all(JobId job) const;
+  // The share of the samples of this keeper's tiles that nobody has begun.
+  float share_left(JobId job) const;
+  // The number of paths in those samples, as if every tile were full size.
   uint64_t paths_left(JobId job) const;
   // Which limit keeps it from opening another unit, or kForRays if none does.
   Wait cause_of_waiting() const;
   bool wants(const Piece& piece) const;
   void add(const Piece& piece, const TileSums& sums);
 
-  // Gives pieces to a thief that is in a later pass, or that has less than this worker's
-  // `share_left`. A thief that claims certain pieces gets those of them that nobody has been given.
-  pb::Response serve(const pb::Steal& request, float share_left);
+  // Gives pieces to a thief that is in a later pass, or that has a smaller share of its work left.
+  // A thief that claims certain pieces gets those of them that nobody has been given.
+  pb::Response serve(const pb::Steal& request);
   // Adds the result of a stolen piece. Throws BadInput.
   void receive(const pb::TracedPiece& traced);
 
@@ -109,7 +109,7 @@ class TileScheduler {
   // `job` must have no open unit of its own.
   bool has_a_unit_of_a_job_behind(JobId job) const;
   std::optional<Piece> give(WorkerNumber taker, WorkRank bound);
-  pb::Response serve_claims(const pb::Steal& request, float share_left);
+  pb::Response serve_claims(const pb::Steal& request);
   std::optional<Piece> give_claimed(WorkerNumber thief, const Piece& piece);
   Piece hand_out(const TileStateName& from, Slot& slot, WorkerNumber taker);
   uint32_t tile_to_open(WorkerNumber taker, WorkRank rank) const;

@@ -27,7 +27,7 @@ constexpr float kBehindIfRelit = 1.15F;
 }  // namespace
 
 WorkStealer::WorkStealer(const WorkerContext& context, const JobLoader& loader,
-                         TileScheduler& scheduler, std::function<void()> wake)
+                         const TileScheduler& scheduler, std::function<void()> wake)
     : context_(context),
       loader_(loader),
       scheduler_(scheduler),
@@ -63,26 +63,6 @@ void WorkStealer::look_for_work(std::span<const WorkRank> wishes, uint64_t windo
     if (const std::optional<WorkerNumber> worker = choose_victim(job, own_pass))
       return ask({job, *worker}, own_pass, paths);
   }
-}
-
-float WorkStealer::share_left(JobId job) {
-  const Past& past = past_of(job);
-  const int64_t left = static_cast<int64_t>(scheduler_.paths_left(job)) + past.unclaimed;
-  const int64_t all = static_cast<int64_t>(scheduler_.paths_in_all(job)) + past.borrowed;
-  return clamp(static_cast<float>(left) / static_cast<float>(max<int64_t>(all, 1)), 0.0F, 1.0F);
-}
-
-pb::Response WorkStealer::serve(const pb::Steal& request) {
-  const LoadedJob* job = loader_.ready_by_id(request.job());
-  if (job == nullptr) return scheduler_.serve(request, 0);
-  pb::Response response = scheduler_.serve(request, share_left(job->id));
-  Past& past = past_of(job->id);
-  for (const pb::Piece& given : response.pieces()) {
-    const Piece piece = Piece::from(given, context_.cluster.number);
-    if (piece.first_sample >= past.known_samples) former_.add(job->view, piece);
-    if (!request.claims().empty()) past.unclaimed += piece.paths(job->frame->shot);
-  }
-  return response;
 }
 
 // Passes are numbered back from a frame's last, so what is remembered is their samples.
@@ -166,15 +146,10 @@ void WorkStealer::ask(const Victim& victim, uint32_t own_pass, uint32_t paths) {
   steal.set_threads(context_.options.threads);
   steal.set_paths(paths);
   add_claims(victim, steal);
-  const uint32_t samples = loader_.ready_by_id(victim.first)->frame->shot.samples;
-  const bool is_relit = own_pass < pass_of(past.known_samples, samples);
-  float behind = is_relit ? kBehindIfRelit : kBehindIfFamiliar;
+  float behind = past.begun_samples < past.known_samples ? kBehindIfRelit : kBehindIfFamiliar;
   if (steal.claims().empty() && !familiar_.contains(past.view, victim.second))
-    behind = max(behind, kBehindIfNew);
-  if (!steal.claims().empty()) behind = is_relit ? kBehindIfRelit : kBehindIfFamiliar;
-  steal.set_share_left(share_left(victim.first) * behind);
-  // Only the first preview is worth the loss of kept hits.
-  if (is_relit && steal.claims().empty()) steal.set_before_pass(1);
+    behind = kBehindIfNew;
+  steal.set_share_left(scheduler_.share_left(victim.first) * behind);
   if (Refusal& refusal = refusals_[victim]; refusal.own_pass < own_pass || refusal.times == 0)
     refusal = {own_pass};
   being_asked_.insert(victim);
@@ -204,8 +179,6 @@ void WorkStealer::hear(const Victim& victim, const pb::Steal& steal, const pb::R
           Piece::from(steal.claims(i), victim.second));
   }
   const bool were_taken = !steal.claims().empty() && response.tiles_left() == 0;
-  for (int i = 0; were_taken && i < steal.claims_size(); ++i)
-    past_of(job->id).unclaimed -= Piece::from(steal.claims(i), victim.second).paths(job->frame->shot);
   if (response.pieces().empty() && !were_taken) {
     Refusal& refusal = refusals_[victim];
     const Duration doubled = kShortestRest * (1 << min(refusal.times++, 8U));
@@ -230,12 +203,8 @@ WorkStealer::Past& WorkStealer::past_of(JobId job) {
   past.known_samples = former.samples;
   for (Piece piece : former.pieces) {
     piece.job = job;
-    if (!piece.is_part_of(loaded.frame->shot)) continue;
-    const bool is_own = piece.keeper == context_.cluster.number;
-    past.borrowed += (is_own ? -1 : 1) * int64_t{piece.paths(loaded.frame->shot)};
-    if (!is_own) past.claims[piece.keeper].push_back(piece);
+    if (piece.is_part_of(loaded.frame->shot)) past.claims[piece.keeper].push_back(piece);
   }
-  past.unclaimed = past.borrowed;
   const auto pass = [&](const Piece& piece) {
     return pass_of(piece.first_sample, loaded.frame->shot.samples);
   };

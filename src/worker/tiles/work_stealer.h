@@ -17,12 +17,10 @@ namespace ferry {
 //
 // Under new lights a piece is cheapest where it was last traced. So a thief first asks the keepers
 // whose pieces it had, and claims those very pieces. It must be further ahead to get any others.
-// The workers then compare their shares of the work that each did last time, and not of their own
-// tiles, since that is what they finished together.
 class WorkStealer {
  public:
   // `wake` is called when a piece has come, or it is time to ask again.
-  WorkStealer(const WorkerContext& context, const JobLoader& loader, TileScheduler& scheduler,
+  WorkStealer(const WorkerContext& context, const JobLoader& loader, const TileScheduler& scheduler,
               std::function<void()> wake);
 
   void apply(const pb::JobPlan& plan);
@@ -38,8 +36,6 @@ class WorkStealer {
   // Whether the piece's keeper could still use its result.
   bool is_wanted(const Piece& piece) const;
   void give_back(const Piece& piece, const TileSums& sums);
-  // Answers another worker's stealer.
-  pb::Response serve(const pb::Steal& request);
 
  private:
   using Victim = std::pair<JobId, WorkerNumber>;
@@ -55,13 +51,8 @@ class WorkStealer {
     std::map<WorkerNumber, std::deque<Piece>> claims;  // Those still to be made, by keeper.
     uint32_t known_samples = 0;                        // How far they got here,
     uint32_t begun_samples = 0;                        // and how far the job has.
-    // The paths that this worker traced for others, less those that others traced for it: all of
-    // them, and those that are yet to be claimed.
-    int64_t borrowed = 0;
-    int64_t unclaimed = 0;
   };
 
-  float share_left(JobId job);
   void note_pass(JobId job, uint32_t own_pass);
   void add_claims(const Victim& victim, pb::Steal& steal);
   std::optional<WorkerNumber> choose_victim(JobId job, uint32_t own_pass);
@@ -72,7 +63,7 @@ class WorkStealer {
 
   const WorkerContext& context_;
   const JobLoader& loader_;
-  TileScheduler& scheduler_;
+  const TileScheduler& scheduler_;
   std::function<void()> wake_;
   std::map<JobId, std::vector<WorkerNumber>> suggested_;
   std::map<JobId, Past> pasts_;
