@@ -1,4 +1,5 @@
 #include "protocol/stored/store_keys.h"
+#include "protocol/stored/store_reader.h"
 #include "simulator/calm_farm.h"
 
 namespace ferry::simulator {
@@ -50,6 +51,39 @@ TEST_F(SmallStore, EmptyWorkersDoNotRepeatTheReadsThatItIsStillServing) {
   };
   EXPECT_LT(std::ranges::count_if(bucket_.bytes_got, is_read_again), kWorkers / 2);
   EXPECT_LT(seconds(bucket_.longest_wait), 10);
+}
+
+// Every read takes over a second, however many are under way.
+struct DistantStore : ObjectStore {
+  explicit DistantStore(Runtime& clock) : runtime(clock) {}
+
+  void get(std::string, std::optional<Range>, Done done) override {
+    runtime.after(1200ms, [done] { done({.bytes = Bytes(1)}); });
+  }
+  void put(std::string, std::shared_ptr<const Bytes>, Done) override {}
+  void list(std::string, std::string, Done) override {}
+  void remove(std::string, Done) override {}
+
+  Runtime& runtime;
+};
+
+TEST(ADistantStore, IsGivenManyReadsAtOnce) {
+  Timeline timeline(1, false);
+  const Hardware hardware;
+  Process process(timeline, hardware, 0, [](const std::string&) {});
+  StoreLink link(process,
+                 [&](const std::string&) { return std::make_unique<DistantStore>(process); });
+  link.open("s3://far");
+  StoreReader reader(process, link, [](const Address&) {});
+  pb::Request request;
+  request.mutable_read_range()->set_bytes(1);
+  int answers = 0;
+  for (int i = 0; i < 200; ++i) {
+    reader.serve(address_in_store(StoreKeys(1).of(StoredBlob{{}, 1, 1})), request,
+                 [&](const pb::Response& response) { answers += response.data().size() == 1; });
+  }
+  timeline.run_for(60s);  // One at a time would take four minutes.
+  EXPECT_EQ(answers, 200);
 }
 
 }  // namespace

@@ -14,6 +14,9 @@ constexpr Duration kTroubleLifetime = 10s;
 // The pauses double, and add up to a blip.
 constexpr uint32_t kAttempts = 6;
 constexpr Duration kFirstPause = 50ms;
+// A store that other nodes keep busy looks like a distant one, so only this much is put down to
+// distance.
+constexpr Duration kMostLatency = 2s;
 
 }  // namespace
 
@@ -136,6 +139,11 @@ void StoreLink::start(Call call) {
     answer.error = as_utf8(answer.error.substr(0, 400));
     if (!answer.ok() && answer.error.empty()) answer.error = "it failed, and gave no reason";
     answer.was_repeated = call.failures > 0;
+    if (const Instant now = runtime_.now();
+        answer.ok() && (now - began < quickest_ || now - quickest_at_ > kTroubleLifetime)) {
+      quickest_ = now - began;
+      quickest_at_ = now;
+    }
     note(*call.trouble, answer.ok() || answer.status == Status::kMissing ? "" : answer.error);
     if (answer.status == Status::kUnavailable && call.may_be_repeated &&
         ++call.failures < kAttempts && runtime_.now() - began < kCallTimeout &&
@@ -148,6 +156,8 @@ void StoreLink::start(Call call) {
     last_progress_ = runtime_.now();
   });
 }
+
+Duration StoreLink::prompt_time() const { return 1s + std::min(quickest_, kMostLatency); }
 
 void StoreLink::note(Trouble& trouble, const std::string& why) {
   if (!why.empty() && (trouble.why.empty() || last_progress_ - trouble.last > kTroubleLifetime)) {

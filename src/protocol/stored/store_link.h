@@ -32,6 +32,10 @@ class StoreLink final : public ObjectStore {
   void list(std::string prefix, std::string after, Done done) override;
   void remove(std::string key, Done done) override;
 
+  // A call that takes longer shows that the store has a queue. That is a second more than the
+  // quickest call has lately taken, since a store may be slow only because it is far away.
+  Duration prompt_time() const;
+
   void note_damage(const std::string& key);
   // What has been going wrong for a few seconds, for people, or an empty string.
   std::string trouble() const;
@@ -74,6 +78,8 @@ class StoreLink final : public ObjectStore {
   Instant marker_asked_for_;
   std::vector<Call> awaiting_the_marker_;
   size_t under_way_ = 0;
+  Duration quickest_{};  // Of the calls that have lately succeeded.
+  Instant quickest_at_;
   Instant last_progress_;       // When a call last ended, or began on an idle link.
   Trouble finding_the_marker_;  // The calls that wait for it tell of that.
   Trouble reading_;

@@ -175,7 +175,8 @@ void StoreReader::doubt(const Address& address) {
 }
 
 void StoreReader::finish(const Shared& call, pb::Response response) {
-  window_.hear_of_one(call->failures == 0 && !call->was_repeated, call->started_at, under_way_,
+  const bool is_in_time = runtime_.now() - call->started_at < store_.prompt_time();
+  window_.hear_of_one(is_in_time && call->failures == 0 && !call->was_repeated, under_way_,
                       runtime_.now());
   if (response.error().empty() && !call->request.has_doubt_stored()) {
     drop_the_timed_out();

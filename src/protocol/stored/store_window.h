@@ -12,11 +12,9 @@ inline constexpr uint32_t kMostUploadsOfAWorker = 8;
 // A congestion window: how much may be on its way to or from the store. A server takes all that it
 // is sent, and goes on with calls that have timed out, so the window must close long before any
 // does. It grows by a quarter in each round of prompt calls, and halves in each round of calls that
-// are late or fail. See journal/pacing-the-store.md.
+// are late or fail (StoreLink::prompt_time). See journal/pacing-the-store.md.
 class StoreWindow {
  public:
-  static constexpr Duration kPromptTime = 1s;
-
   struct Sizes {
     double least;
     double first;
@@ -38,9 +36,8 @@ class StoreWindow {
     last_news_ = now;
   }
   // For a window that counts calls.
-  void hear_of_one(bool has_succeeded, Instant began, size_t under_way, Instant now) {
-    const double prompt = has_succeeded && now - began < kPromptTime ? 1 : 0;
-    hear(prompt, 1 - prompt, static_cast<double>(under_way), now);
+  void hear_of_one(bool is_prompt, size_t under_way, Instant now) {
+    hear(is_prompt ? 1 : 0, is_prompt ? 0 : 1, static_cast<double>(under_way), now);
   }
 
  private:

@@ -78,7 +78,7 @@ void BlobWriter::put_part(const Shared& upload, const std::shared_ptr<const Byte
   const auto count_as_late = [this, uncounted] {
     pace_.set_late(pace_.late() + std::exchange(*uncounted, 0.0f));
   };
-  context_.runtime.after(StoreWindow::kPromptTime, count_as_late);
+  context_.runtime.after(store_.prompt_time(), count_as_late);
   const bool is_last = upload->part + 1 == upload->blob.parts();
   const auto go_on = [=, this](const ObjectStore::Answer& answer) {
     if (answer.ok() && !answer.was_repeated) {

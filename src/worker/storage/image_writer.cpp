@@ -113,8 +113,10 @@ void ImageWriter::write_pack(JobId job, Image& image) {
     store_.put(StoreKeys(context_.cluster.farm).of(pack), bytes,
                [this, pack, began = context_.runtime.now(),
                 location = store_.location()](const ObjectStore::Answer& answer) {
-                 window_.hear_of_one(answer.ok() && !answer.was_repeated, began, under_way_,
-                                     context_.runtime.now());
+                 const Instant now = context_.runtime.now();
+                 window_.hear_of_one(
+                     answer.ok() && !answer.was_repeated && now - began < store_.prompt_time(),
+                     under_way_, now);
                  finish(pack, answer.ok() ? std::optional(location) : std::nullopt);
                });
   });
