@@ -12,6 +12,7 @@ constexpr float kHysteresis = 2;
 constexpr float kColdShare = 1.0F / 32;
 constexpr float kAssignedVisits = 1e15F;
 constexpr size_t kMaxCandidates = 128;
+constexpr double kMostDraftsInAFrame = 64;
 
 }  // namespace
 
@@ -19,6 +20,7 @@ RentOrBuy::RentOrBuy(const ReplicaCache& replica_cache, double rent_bytes)
     : replica_cache_(replica_cache),
       rent_bytes_(static_cast<float>(rent_bytes)),
       visits_(replica_cache.scene().regions().size()),
+      visits_in_view_(visits_.size()),
       heat_(visits_.size()),
       assigned_(visits_.size()) {}
 
@@ -27,8 +29,13 @@ void RentOrBuy::set_assigned(std::span<const uint32_t> regions) {
   for (const uint32_t region : regions) assigned_[region] = true;
 }
 
+void RentOrBuy::set_idle(bool is_idle) {
+  if (!is_idle_) bytes_when_busy_ = replica_cache_.size().copied;
+  is_idle_ = is_idle;
+}
+
 void RentOrBuy::forget(uint32_t region) {
-  visits_[region] = heat_[region] = 0;
+  visits_[region] = visits_in_view_[region] = heat_[region] = 0;
   assigned_[region] = false;
 }
 
@@ -37,18 +44,31 @@ float RentOrBuy::visits(uint32_t region) const {
   return max(visits_[region], is_idle_ ? heat_[region] : 0);
 }
 
+// The visits by which regions are ranked. A view that is traced for long comes to have those of
+// about two half-lives.
+float RentOrBuy::prospect(uint32_t region) const {
+  if (!is_idle_) return visits(region);
+  const double frame = seconds(2 * kHalfLifeOfVisits);
+  const auto times =
+      static_cast<float>(frame / max(seconds(work_in_view_), frame / kMostDraftsInAFrame));
+  return max(visits(region), times * max(visits_in_view_[region], heat_[region]));
+}
+
 float RentOrBuy::worth(uint32_t region) const {
-  return visits(region) / static_cast<float>(replica_cache_.scene().regions()[region].bytes);
+  return prospect(region) / static_cast<float>(replica_cache_.scene().regions()[region].bytes);
 }
 
 bool RentOrBuy::has_paid(uint32_t region, float share) const {
-  return worth(region) >= share * price(1) &&
+  return visits(region) >= share * price(replica_cache_.scene().regions()[region].bytes) &&
          visits(region) >= share * price(replica_cache_.size_of(region).copied);
 }
 
-bool RentOrBuy::is_cold(uint32_t region) const { return worth(region) < kColdShare * price(1); }
+bool RentOrBuy::is_cold(uint32_t region) const {
+  return visits(region) < kColdShare * price(replica_cache_.scene().regions()[region].bytes);
+}
 
 void RentOrBuy::note_work(Duration time) {
+  work_in_view_ += time;
   work_since_fading_ += time;
   if (work_since_fading_ < kHalfLifeOfVisits) return;
   work_since_fading_ = {};
@@ -56,6 +76,8 @@ void RentOrBuy::note_work(Duration time) {
 }
 
 void RentOrBuy::change_view() {
+  visits_in_view_.assign(visits_.size(), 0);
+  work_in_view_ = {};
   const float all = std::accumulate(visits_.begin(), visits_.end(), 0.0F);
   const float enough = price(replica_cache_.size().copied);
   if (is_full_ && all > enough) fade(enough / all);
@@ -90,29 +112,30 @@ std::optional<RentOrBuy::Purchase> RentOrBuy::next(
     const uint32_t region = *--place;
     if (!can_fetch(region)) continue;
     place = candidates_.erase(place);
-    const ReplicaSize total = replica_cache_.size() + replica_cache_.size_of(region);
-    if (!has_paid(region, 1)) {
-      if (is_idle_ && total.fits({limit.copied / 2, limit.resident})) return Purchase{region};
-      continue;
-    }
-    if (total.fits(limit)) return Purchase{region};
+    const bool is_paid = has_paid(region, 1);
+    if (!is_paid && !is_idle_) continue;
+    ReplicaSize room = limit;
+    if (!is_paid) room.copied = clamp(bytes_when_busy_, limit.copied / 2, limit.copied);
+    if ((replica_cache_.size() + replica_cache_.size_of(region)).fits(room))
+      return Purchase{region};
     if (victims.empty()) victims = eviction_order();
-    if (std::optional<Purchase> purchase = displace_for(region, victims, limit)) return purchase;
+    if (auto purchase = displace_for(region, victims, room, is_paid ? 1 : kIdlePrice))
+      return purchase;
   }
   return std::nullopt;
 }
 
 std::optional<RentOrBuy::Purchase> RentOrBuy::displace_for(uint32_t region,
                                                            std::span<const uint32_t> victims,
-                                                           ReplicaSize limit) const {
+                                                           ReplicaSize limit, float share) const {
   Purchase purchase{region};
   const ReplicaSize size = replica_cache_.size_of(region);
   ReplicaSize total = replica_cache_.size() + size;
-  float gain = visits(region) - price(size.copied);
+  float gain = prospect(region) - share * price(size.copied);
   for (const uint32_t victim : victims) {
     if (total.fits(limit) || gain < 0) break;
     total = total - replica_cache_.bare_size_of(victim);
-    gain -= kHysteresis * visits(victim);
+    gain -= kHysteresis * prospect(victim);
     purchase.displaced.push_back(victim);
   }
   if (!total.fits(limit) || gain < 0) return std::nullopt;

@@ -22,13 +22,18 @@ class RentOrBuy {
 
   explicit RentOrBuy(const ReplicaCache& replica_cache, double rent_bytes = kRentBytes);
 
-  void note_visits(uint32_t region, float count) { visits_[region] += count; }
+  void note_visits(uint32_t region, float count) {
+    visits_[region] += count;
+    visits_in_view_[region] += count;
+  }
   // While the farm is idle, a region's visits count as no fewer than the farm's average worker's.
   void note_heat(uint32_t region, float count) { heat_[region] = count; }
   void clear_heat() { heat_.assign(heat_.size(), 0); }
-  // While the farm is idle, regions that have paid only kIdlePrice are bought too. They displace
-  // nothing, and leave half of the room to texture pages and kept hits.
-  void set_idle(bool is_idle) { is_idle_ = is_idle; }
+  // While the farm is idle, regions that have paid only kIdlePrice are bought too. They leave half
+  // of the room to texture pages and kept hits, or as much as those had when the farm fell idle.
+  // Beyond that they displace colder replicas, and a draft's visits then count as those of the
+  // longer frame that is likely to follow it.
+  void set_idle(bool is_idle);
   void note_work(Duration time);
   // If the cache is full, scales all visit counts down to what would have paid for the cache once.
   // So even a draft can displace the replicas of a view that was traced for a long time.
@@ -64,20 +69,24 @@ class RentOrBuy {
   float price(uint64_t bytes) const { return static_cast<float>(bytes) / rent_bytes_; }
   float visits(uint32_t region) const;
   bool has_paid(uint32_t region, float share) const;
+  float prospect(uint32_t region) const;
   float worth(uint32_t region) const;
   std::optional<Purchase> displace_for(uint32_t region, std::span<const uint32_t> victims,
-                                       ReplicaSize limit) const;
+                                       ReplicaSize limit, float share) const;
   void fade(float factor);
 
   const ReplicaCache& replica_cache_;
   const float rent_bytes_;
   std::vector<float> visits_;
+  std::vector<float> visits_in_view_;  // These do not fade, and nor does the next.
+  Duration work_in_view_{};
   std::vector<float> heat_;
   std::vector<bool> assigned_;
   Duration work_since_fading_{};
   std::vector<uint32_t> candidates_;  // The best is last.
   bool is_full_ = false;
   bool is_idle_ = false;
+  uint64_t bytes_when_busy_ = 0;  // Of the replicas, when the farm fell idle.
 };
 
 }  // namespace ferry

@@ -90,7 +90,7 @@ TEST_F(RentOrBuyTest, TheFarmsHeatPaysOnlyWhileTheFarmIsIdle) {
   EXPECT_EQ(shop(kGigabyte), 1);
 }
 
-TEST_F(RentOrBuyTest, AnIdleFarmFillsHalfTheRoomWithWhatHasNotPaidAndDisplacesNothing) {
+TEST_F(RentOrBuyTest, AnIdleFarmFillsHalfTheRoomWithWhatHasNotPaid) {
   for (const uint32_t region : plain_) policy_.note_heat(region, 0.1F);
   const uint64_t room = 4 * replica_cache_.size_of(plain_.back()).copied;
   EXPECT_EQ(shop(room), 0);
@@ -98,10 +98,28 @@ TEST_F(RentOrBuyTest, AnIdleFarmFillsHalfTheRoomWithWhatHasNotPaidAndDisplacesNo
   EXPECT_GE(shop(room), 2);
   EXPECT_LE(bytes_held(), room / 2);
   EXPECT_FALSE(policy_.is_full());
-  for (const uint32_t region : plain_) {
-    if (!replica_cache_.is_at_hand(region)) policy_.note_heat(region, 0.5F);
-  }
   EXPECT_EQ(shop(room), 0);
+}
+
+TEST_F(RentOrBuyTest, ADraftDisplacesAnotherViewsReplicasWhileIdleAndTakesNoMoreRoom) {
+  const uint32_t stale = plain_.back();
+  const uint32_t warm = plain_.at(plain_.size() - 2);
+  const uint32_t wanted = plain_.at(plain_.size() - 3);
+  const uint32_t fainter = plain_.at(plain_.size() - 4);
+  for (const uint32_t region : {stale, warm}) visit(region, price(region));
+  ASSERT_EQ(shop(kGigabyte), 2);
+  const uint64_t held = bytes_held();
+  policy_.change_view();
+  policy_.note_work(100ms);
+  visit(warm, price(warm) / 2);
+  visit(wanted, price(wanted) / 2);
+  visit(fainter, price(fainter) / 3);
+  EXPECT_EQ(shop(held * 7 / 4), 0);
+  policy_.set_idle(true);
+  EXPECT_EQ(shop(held * 7 / 4), 1);
+  EXPECT_TRUE(replica_cache_.is_at_hand(wanted));
+  EXPECT_TRUE(replica_cache_.is_at_hand(warm));
+  EXPECT_LE(bytes_held(), held);
 }
 
 TEST_F(RentOrBuyTest, ANewViewForgetsNothingWhileThereIsRoom) {
