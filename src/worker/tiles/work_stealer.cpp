@@ -146,7 +146,9 @@ void WorkStealer::ask(const Victim& victim, uint32_t own_pass, uint32_t paths) {
   steal.set_threads(context_.options.threads);
   steal.set_paths(paths);
   add_claims(victim, steal);
-  float behind = past.begun_samples < past.known_samples ? kBehindIfRelit : kBehindIfFamiliar;
+  const uint32_t samples = loader_.ready_by_id(victim.first)->frame->shot.samples;
+  const bool is_relit = own_pass < pass_of(past.known_samples, samples);
+  float behind = is_relit ? kBehindIfRelit : kBehindIfFamiliar;
   if (steal.claims().empty() && !familiar_.contains(past.view, victim.second))
     behind = kBehindIfNew;
   steal.set_share_left(scheduler_.share_left(victim.first) * behind);
