@@ -115,7 +115,14 @@ void Leader::load_jobs() {
   backup_maker_.start();
   // Announce the new term. Workers that the last leader still answers would not look for another.
   for (const auto& entry : membership_.known()) send_plan(membership_[entry.second]);
-  lifetime_.every(context_.runtime, kLeaderTick, [this] { tick(); });
+  tick_later();
+}
+
+void Leader::tick_later() {
+  context_.runtime.after(leader_tick(membership_.known().size()), lifetime_.guard([this] {
+    tick_later();
+    tick();
+  }));
 }
 
 bool Leader::is_of_another_farm(const pb::Heartbeat& heartbeat) const {
@@ -200,7 +207,7 @@ bool Leader::adopt_own_kernel() {
   context_.runtime.warn("no worker has the farm's kernel, so the farm adopts this coordinator's");
   context_.farm.adopt_kernel(context_.options.kernel);
   context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
-  board_.review();  // No plan may tell a new worker to trace an old job.
+  board_.review_all();  // No plan may tell a new worker to trace an old job.
   return true;
 }
 
@@ -351,7 +358,8 @@ bool Leader::settle() {
 //
 // - membership decides which workers are up, in O(workers).
 // - library decides regions' servers and copies, in O(traced scenes' regions) plus a budget.
-// - jobs decides the lineup, keepers and counts, in O(open jobs) plus a budget of tiles.
+// - jobs decides keepers and counts within a budget of tiles, and the lineup in O(open jobs), but
+//   less often the more there are.
 // - sequences makes and writes frames, in O(frames in hand).
 // - storage expires, repairs and collects, within budgets, and at times in O(kept jobs).
 //
@@ -397,8 +405,7 @@ void Leader::review_jobs() {
 // Rays are routed by scene and not by job, so a worker that cannot trace one job is spared all.
 void Leader::relieve_the_hindered() {
   std::map<WorkerNumber, std::string> hindered;
-  for (const auto& [number, job] : board_.open_jobs()) {
-    if (!job->is_tracing()) continue;
+  for (const auto& [number, job] : board_.traced_jobs()) {
     for (const auto& [worker, trouble] : job->stalls().hindered())
       hindered[worker] = fmt::format("it gets nowhere with job {}: {}", number, trouble);
   }
@@ -484,8 +491,11 @@ void Leader::send_plan(Membership::Member& member) {
     plan.set_number(worker);
     if (since == 0) plan.set_store(context_.farm.store());
     plan.set_session(member.record.session());
-    if (membership_.revision() > since)
-      *plan.mutable_live_workers() = membership_.live_workers(since);
+    if (membership_.revision() > since) {
+      // On the wire, an encoded message is the same as the message.
+      plan.GetReflection()->MutableUnknownFields(&plan)->AddLengthDelimited(
+          pb::Plan::kLiveWorkersFieldNumber, membership_.encoded_live_workers(since));
+    }
     rollbacks_.add_to_plan(since, plan);
     library_.add_to_plan(worker, since, plan);
     board_.add_to_plan(worker, since, plan);

@@ -48,6 +48,7 @@ class Leader {
   bool may_answer() const;
   bool may_take_orders() const;
   bool settle();
+  void tick_later();
   void tick();
   void review_jobs();
   void relieve_the_hindered();

@@ -15,6 +15,8 @@ constexpr Duration kGreetingTime = 10s;
 constexpr size_t kMaxGreetings = 16;
 // Heartbeats are skipped above this backlog. It allows for a blob that the leader is reading.
 constexpr uint64_t kMaxBacklog = 4 * kBlobChunkBytes;
+// On a larger farm each worker reports less often, so that the leader hears no more.
+constexpr size_t kWorkersAtFullPace = 1000;
 // A page of reports has about this many tile states. Each job counts as kStatesForAJob more.
 constexpr int kStatesInAPage = 4096;
 constexpr int kStatesForAJob = 16;
@@ -99,6 +101,18 @@ void LeaderLink::touch_job(JobId job) {
   beat_soon();
 }
 
+void LeaderLink::offer_accounts(std::span<const JobId> traced) {
+  if (++seconds_without_accounts_ * kWorkersAtFullPace < context_.cluster.live_workers.size())
+    return;
+  seconds_without_accounts_ = 0;
+  are_accounts_due_ = true;
+  for (const JobId job : traced) touch_job(job);
+}
+
+bool LeaderLink::wants_accounts() const {
+  return are_accounts_due_ || context_.cluster.live_workers.size() <= kWorkersAtFullPace;
+}
+
 void LeaderLink::forget_job(JobId job) {
   jobs_.erase(job);
   deferred_.erase(job);
@@ -139,7 +153,10 @@ void LeaderLink::add_reports(pb::Heartbeat& heartbeat) {
   }
   for (const auto& entry : jobs_) *heartbeat.add_jobs() = handlers_.report_job(entry.first);
   const bool starts_a_page = term_ != 0 && acknowledged_ >= last_page_;
-  for (int states = 0; starts_a_page && !deferred_.empty() && states < kStatesInAPage;) {
+  are_accounts_due_ = false;
+  const auto page = static_cast<int>(kStatesInAPage * kWorkersAtFullPace /
+                                     max(context_.cluster.live_workers.size(), kWorkersAtFullPace));
+  for (int states = 0; starts_a_page && !deferred_.empty() && states < page;) {
     const JobId job = deferred_.extract(std::prev(deferred_.end())).value();
     jobs_[job] = last_page_ = ++sequence_;
     const pb::JobReport& report = *heartbeat.add_jobs() = handlers_.report_job(job);

@@ -32,6 +32,10 @@ class LeaderLink {
   // These two mark a report as changed, so that it is sent soon.
   void touch_scene(const std::string& scene);
   void touch_job(JobId job);
+  // Call it every second with the jobs that are being traced. Their accounts make up most of their
+  // reports, so on a farm of thousands those are sent only every few seconds, when they are wanted.
+  void offer_accounts(std::span<const JobId> traced);
+  bool wants_accounts() const;
   // Sends a heartbeat now, without the spacing that heartbeats have on a big farm. A token bucket
   // limits this, so a flood of small jobs at most doubles the heartbeats.
   void beat_now();
@@ -69,6 +73,8 @@ class LeaderLink {
   const Instant started_ = context_.runtime.now();
   Instant last_beat_;
   int last_states_ = 0;  // The tile states in the last heartbeat.
+  size_t seconds_without_accounts_ = 0;
+  bool are_accounts_due_ = false;
   Instant last_plan_;
   std::map<Address, Instant> greetings_;  // From standbys, which find out if they can reach it.
   bool has_data_ = true;                  // As of the last heartbeat.

@@ -91,9 +91,7 @@ class Worker::Parts {
       home_.check_deadlines();
       review_pieces();
     });
-    lifetime_.every(runtime, 1s, [this] {
-      for (const JobId job : loader_.planned()) link_.touch_job(job);
-    });
+    lifetime_.every(runtime, 1s, [this] { link_.offer_accounts(loader_.planned()); });
   }
 
   const RayPlane& rays() const { return rays_; }
@@ -329,7 +327,8 @@ class Worker::Parts {
       keeper_.describe_duties(job, report);
     rays_.describe(job_number(job), report);
     loader_.describe(job, report);
-    stats_.describe(job_number(job), report);
+    if (link_.wants_accounts() || !loader_.is_planned(job_number(job)))
+      stats_.describe(job_number(job), report);
     return report;
   }
 

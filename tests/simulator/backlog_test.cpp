@@ -19,6 +19,29 @@ class Backlog : public CalmFarm {
   }
 };
 
+// A large board admits most jobs by its sums alone.
+TEST_F(Backlog, EachArtistGetsExactlyHalfOfWhatIsLeftOfADeepQueue) {
+  ASSERT_TRUE(finishes(order(), 30s));
+  for (size_t i = 0; i < 4; ++i) farm_.crash(worker(i), Farm::Crash::kKill);
+  run_for(10s);
+  const auto fill = [&](const std::string& artist) {
+    for (uint32_t taken = 0;; ++taken) {
+      pb::ApiRequest request;
+      pb::SubmitRequest& submit = *request.mutable_submit();
+      submit.set_request_key(artist + std::to_string(taken));
+      submit.set_artist(artist);
+      submit.set_scene(toy_scenes().front().name);
+      submit.set_shot(shot_to_json({.width = 4, .height = 4, .samples = 1}));
+      std::optional<bool> is_taken;
+      operator_.ask(nullptr, request, [&](const Exchange& seen) { is_taken = seen.is_ok(); });
+      while (!is_taken) timeline_.step();
+      if (!*is_taken) return taken;
+    }
+  };
+  EXPECT_EQ(fill("bob"), 1024);
+  EXPECT_EQ(fill("eve"), 512);
+}
+
 TEST_F(Backlog, ItsFirstJobsDoNotWaitForTheShotsOfTheRest) {
   ASSERT_TRUE(finishes(order(), 30s));
   for (size_t i = 0; i < 4; ++i) farm_.crash(worker(i), Farm::Crash::kKill);

@@ -42,6 +42,22 @@ TEST(LoadSimulation, SeveralNewJobsHaveTheirPreviewsBeforeAnyRunsOn) {
   for (const FrameReport& frame : std::span(frames).last(4)) EXPECT_LT(frame.preview_seconds, 1.7);
 }
 
+TEST(LoadSimulation, AFrameWaitsForItsPilotUnlessItsViewWasJustTraced) {
+  LoadScenario load{.workers = 8, .width = 640, .height = 360};
+  load.samples = 12;
+  load.replica_percent = 30;
+  load.rounds = {"waterfront", "waterfront", "waterfront/4",
+                 "waterfront", "aerial/4",   "waterfront"};
+  std::vector<bool> waited;
+  for (const FrameReport& frame : simulate_load(load)) {
+    if (frame.paths < 1'000'000) continue;
+    EXPECT_GT(frame.pilot_seconds, 0);
+    EXPECT_LT(frame.pilot_seconds, 0.3);
+    waited.push_back(frame.begun_seconds >= frame.pilot_seconds);
+  }
+  EXPECT_EQ(waited, std::vector({true, false, false, true}));
+}
+
 // A frame has as many paths for each thread as on the studio's farm.
 TEST(LoadSimulation, ADepartmentsWorkingFramesOvertakeItsFinalsThoughAMachineIsLost) {
   LoadScenario load{

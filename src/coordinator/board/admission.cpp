@@ -81,13 +81,13 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
     if (tenant.artist == artist)
       owner = tenant.is_followed ? Owner::kSameFrame : Owner::kSameArtist;
     if (tenant.ends_in && !tenant.awaits_the_store) {
-      queue.lease(1, owner, *tenant.ends_in);
+      queue.lease(tenant.jobs, owner, *tenant.ends_in);
       queued_tiles.lease(tenant.tiles, owner, *tenant.ends_in);
     }
     if (tenant.ends_in)
       leader.lease(tenant.tiles * LeaderMemory::kBytesAnOpenTile, owner, *tenant.ends_in);
     const Duration stay = tenant.ends_in.value_or(Duration{}) + tenant.kept_for;
-    board.lease(1, owner, stay);
+    board.lease(tenant.jobs, owner, stay);
     disks.lease(tenant.image_bytes, owner, stay);
     memory.lease(tenant.tiles, owner, stay);
     if (tenant.is_on_workers)

@@ -24,6 +24,7 @@ struct Tenant {
   bool is_on_workers = true;      // Not if the store has it, or if it is too large for them.
   bool is_for_the_store = false;  // If so, it leaves them when it ends.
   bool is_followed = false;       // The new job supersedes or refines it.
+  uint64_t jobs = 1;              // One tenant may stand for several like jobs, with their sums.
 };
 
 // Whether an artist who has `own` of something, of which `all` is taken, may take `more`. A frame

@@ -15,6 +15,10 @@ constexpr size_t kMaxRestartedAtOnce = 8;
 // The most tiles reviewed in one tick: those of four traced 4K frames, and of two others.
 constexpr int64_t kTracedTilesPerTick = 32'000;
 constexpr int64_t kUntracedTilesPerTick = 16'000;
+// A traced job has a plan for every worker, and hears from each, which costs as much as this.
+constexpr int64_t kTilesForAWorker = 8;
+// About twenty times what it takes to review a job that waits.
+constexpr Duration kSpacingForAnOpenJob = 50us;
 
 }  // namespace
 
@@ -201,9 +205,10 @@ bool JobBoard::has_lost_blobs(const pb::JobRecord& job) const {
 }
 
 bool JobBoard::awaits_shot(const BlobId& shot) const {
-  return std::ranges::any_of(open_.jobs(), [&](const auto& entry) {
-    const pb::JobRecord& record = entry.second->record();
-    return blob_id(record.shot()) == shot && has_lost_blobs(record);
+  return shots_.is_needed(shot, [&](uint32_t number) {
+    const auto job = open_.jobs().find(number);
+    return job != open_.jobs().end() && blob_id(job->second->record().shot()) == shot &&
+           has_lost_blobs(job->second->record());
   });
 }
 
@@ -257,7 +262,7 @@ void JobBoard::release(const pb::JobRecord& needs) {
 }
 
 void JobBoard::restart_some() {
-  if (membership_.up().empty() || !being_recorded_.empty()) return;
+  if (!is_upkeep_due_ || membership_.up().empty() || !being_recorded_.empty()) return;
   for (const auto& [number, job] : open_.jobs()) {
     if (job->needs_restart()) enter(new_restart_record(*job), nullptr);
     if (being_recorded_.size() == kMaxRestartedAtOnce) return;
@@ -286,7 +291,7 @@ uint32_t JobBoard::enter(pb::JobRecord record, const std::shared_ptr<const Bytes
   // Whatever holds the blobs now, such as the job that is refined, may go before the write commits.
   const BlobHold hold = context_.holds.hold_shot(job_blobs(record), record.transient());
   being_recorded_[number] = std::move(record);
-  retention_.claim_room(being_recorded_);
+  retention_.admit(being_recorded_.at(number), being_recorded_);
   context_.history.write(std::move(writes), [this, number, retire, shot, hold] {
     retire();
     open_.make_room();
@@ -331,17 +336,29 @@ bool JobBoard::is_presumed_stored(const pb::BlobRef& image) const {
 void JobBoard::review_storage(BlobCopier& copier) {
   expire();
   list_.review();
-  for (const auto& [number, job] : open_.jobs()) {
-    if (job->is_tracing()) shots_.hasten(job->record(), copier);
-  }
+  for (const auto& [number, job] : traced_) shots_.hasten(job->record(), copier);
   shots_.review(copier, std::bind_front(&JobBoard::is_unfinished, this), [this](uint32_t number) {
     if (const auto job = jobs_.find(number); job != jobs_.end())
       job->second.set_loss(shots_.loss_of(job->second.record()));
   });
-  open_.review();
+  if (is_upkeep_due_) open_.review();
+  is_upkeep_due_ = false;
 }
 
 void JobBoard::review() {
+  const Duration spacing = kSpacingForAnOpenJob * static_cast<int>(open_.jobs().size());
+  if (spacing <= kLeaderTick || context_.runtime.now() - all_reviewed_at_ >= spacing ||
+      membership_revision_ != membership_.revision())
+    return review_all();
+  std::map<uint32_t, Job*> going_on = traced_;
+  std::erase_if(going_on, [](const auto& entry) { return !entry.second->needs_tracing(); });
+  review_in_turn(going_on, true, kTracedTilesPerTick, traced_cursor_);
+}
+
+void JobBoard::review_all() {
+  all_reviewed_at_ = context_.runtime.now();
+  membership_revision_ = membership_.revision();
+  is_upkeep_due_ = true;
   for (const auto& [number, job] : open_.jobs()) {
     if (job->image().returns_to_the_workers(job->needs_tracing())) list_.add(job->id());
     if (job->needs_tracing() && job->is_of_this_version() && !job->room().yields_its_scene &&
@@ -349,13 +366,17 @@ void JobBoard::review() {
       job->host().demand();
   }
   scheduler_.review(open_.jobs());
-  review_in_turn(true, kTracedTilesPerTick, traced_cursor_);
-  review_in_turn(false, kUntracedTilesPerTick, untraced_cursor_);
+  traced_.clear();
+  std::ranges::copy_if(open_.jobs(), std::inserter(traced_, traced_.end()),
+                       [](const auto& entry) { return entry.second->is_tracing(); });
+  review_in_turn(traced_, true, kTracedTilesPerTick, traced_cursor_);
+  review_in_turn(open_.jobs(), false, kUntracedTilesPerTick, untraced_cursor_);
 }
 
 // Reviews jobs round robin from where the last tick stopped, until the budget of tiles is spent.
-void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
-  const std::map<uint32_t, Job*>& open = open_.jobs();
+void JobBoard::review_in_turn(const std::map<uint32_t, Job*>& open, bool traced, int64_t tiles,
+                              uint32_t& cursor) {
+  const int64_t for_workers = traced ? kTilesForAWorker * std::ssize(membership_.up()) : 0;
   auto next = open.upper_bound(cursor);
   for (size_t left = open.size(); left > 0 && tiles > 0; --left, ++next) {
     if (next == open.end()) next = open.begin();
@@ -372,13 +393,13 @@ void JobBoard::review_in_turn(bool traced, int64_t tiles, uint32_t& cursor) {
       refined = &found->second;
       open_.use(*refined);
     }
-    if (job.review(refined)) tiles -= job.record().tiles();
+    if (job.review(refined)) tiles -= job.record().tiles() + for_workers;
   }
 }
 
 void JobBoard::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
   list_.add_to_plan(since, plan);
-  for (const auto& entry : open_.jobs()) entry.second->add_to_plan(worker, since, plan);
+  open_.add_to_plan(worker, since, plan);
   scheduler_.add_to_plan(since, plan);
 }
 
@@ -420,6 +441,7 @@ void JobBoard::forget(uint32_t number) {
   shots_.remove(jobs_.at(number).intended());
   list_.remove(jobs_.at(number).id());
   open_.forget(number);
+  traced_.erase(number);
   jobs_.erase(number);
   erase_records(number);
 }

@@ -21,6 +21,8 @@ class JobBoard {
   // All the jobs, most of which are closed. See Job.
   std::map<uint32_t, Job>& jobs() { return jobs_; }
   const std::map<uint32_t, Job*>& open_jobs() const { return open_.jobs(); }
+  // Those of them that are being traced.
+  const std::map<uint32_t, Job*>& traced_jobs() const { return traced_; }
   // Opens the job and returns it. Throws NotFound, or NotYetKnown until workers have reported on
   // it, or Failure if its record is malformed.
   Job& find(uint32_t number);
@@ -78,7 +80,10 @@ class JobBoard {
   // full.
   const pb::JobRecord* record_of(uint32_t number) const;
   void restart_some();
+  // The traced jobs are reviewed every time. The others, and the lineup, are reviewed less often
+  // the more there are, so that a deep queue takes a bounded share of the leader's time.
   void review();
+  void review_all();
   // Expires jobs, closes those that are at rest, and repairs the copies of their images and shots.
   void review_storage(BlobCopier& copier);
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
@@ -94,7 +99,8 @@ class JobBoard {
   uint32_t enter(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot);
   void note_names(const pb::JobRecord& record);
   void put_on_board(const pb::JobRecord& record, const pb::CountsRecord& counts);
-  void review_in_turn(bool traced, int64_t tiles, uint32_t& cursor);
+  void review_in_turn(const std::map<uint32_t, Job*>& open, bool traced, int64_t tiles,
+                      uint32_t& cursor);
   bool is_unfinished(uint32_t number) const;
   void expire();
   void forget_one_set_aside();
@@ -113,6 +119,10 @@ class JobBoard {
   const Instant loaded_at_ = context_.runtime.now();
   JobList list_{context_};
   OpenJobs open_{context_, membership_, jobs_, list_};
+  std::map<uint32_t, Job*> traced_;
+  Instant all_reviewed_at_;
+  uint64_t membership_revision_ = 0;  // Then.
+  bool is_upkeep_due_ = false;
   // The last traced job and the last untraced job to be reviewed.
   uint32_t traced_cursor_ = 0;
   uint32_t untraced_cursor_ = 0;

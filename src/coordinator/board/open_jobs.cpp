@@ -64,6 +64,7 @@ void OpenJobs::open(Job& job) {
   if (!open_.emplace(number, &job).second) return;
   job.open();
   stays_[number] = {};
+  listed_at_.reset();
   list_.set_open(number, true);
 }
 
@@ -84,6 +85,7 @@ void OpenJobs::close(Job& job) {
 
 void OpenJobs::forget(uint32_t number) {
   open_.erase(number);
+  listed_at_.reset();
   stays_.erase(number);
   retry_at_.erase(number);
 }
@@ -190,6 +192,17 @@ void OpenJobs::audit_some() {
     open(job);
     give_a_place(job, *errand);
     tiles_left_ -= kAuditsPerOpening * job.record().tiles();
+  }
+}
+
+void OpenJobs::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {
+  if (listed_at_ != context_.plan.revision()) {
+    listed_at_ = context_.plan.revision();
+    revisions_.clear();
+    for (const auto& [number, job] : open_) revisions_.emplace_back(job->plan_revision(), job);
+  }
+  for (const auto& [revision, job] : revisions_) {
+    if (revision > since) job->add_to_plan(worker, since, plan);
   }
 }
 

@@ -30,6 +30,8 @@ class OpenJobs {
   // Closes the jobs that need nothing more, and opens some that need repair.
   void review();
 
+  void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
+
   // Returns the patches of the last job with this view, or null if the leader remembers none.
   const Patches* patches_for(const std::string& view) const;
 
@@ -57,6 +59,10 @@ class OpenJobs {
   JobList& list_;
   std::map<uint32_t, Job*> open_;
   std::map<uint32_t, Stay> stays_;  // One for each open job.
+  // The open jobs, each with its `plan_revision` as it was at the plans' revision `listed_at_`. So
+  // a plan need not ask each job of a deep queue whether it has news.
+  mutable std::vector<std::pair<uint64_t, const Job*>> revisions_;
+  mutable std::optional<uint64_t> listed_at_;
   // When to retry each job whose repair timed out, unless its copies change before then.
   std::map<uint32_t, Instant> retry_at_;
   uint32_t first_accounted_ = 0;  // Jobs before this place keep only the sums of their accounts.

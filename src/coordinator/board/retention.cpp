@@ -15,7 +15,8 @@ constexpr uint64_t kLeastUsefulRoom = 4 * kMegabyte;
 constexpr size_t kFewAreOneIn = 8;
 // The longest wait that a refusal suggests for a running job, since it may be cancelled at any
 // time.
-constexpr double kMostSecondsGuessed = 60;
+constexpr Duration kLongestGuess = 60s;
+constexpr size_t kLeastJobsForACensus = 256;
 
 bool never_started(const Job& job) { return job.has_ended() && job.record().started_at() == 0; }
 uint64_t image_bytes(const Job& job) { return never_started(job) ? 0 : job.record().film_bytes(); }
@@ -80,13 +81,18 @@ std::optional<uint64_t> Retention::spare_room(const Workers& workers) const {
   return room_for_images(membership_, workers);
 }
 
-JobLimits Retention::limits(const Workers& workers) const {
+uint64_t Retention::ended_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& entry : jobs_) bytes += entry.second.has_ended() ? image_bytes(entry.second) : 0;
+  return bytes;
+}
+
+JobLimits Retention::limits(const Workers& workers, std::optional<uint64_t> ended) const {
   JobLimits limits = context_.options.limits;
   limits.leader_bytes = context_.memory.room_for_jobs(context_.options, membership_.known().size());
   std::optional<uint64_t> room = spare_room(workers);
   if (!room || context_.store.exists()) return limits;
-  *room += shots_.bytes();
-  for (const auto& entry : jobs_) *room += entry.second.has_ended() ? image_bytes(entry.second) : 0;
+  *room += shots_.bytes() + (ended ? *ended : ended_bytes());
   limits.image_bytes = min(limits.image_bytes, *room);
   limits.tiles = min(limits.tiles, most_kept_tiles(workers, membership_));
   return limits;
@@ -184,7 +190,81 @@ uint64_t Retention::claim_of(const Backlogs& backlogs, uint64_t spare) const {
   return spare - spare / (backlogs.by_artist.size() + 1);
 }
 
+// Returns nothing for a job that need not be kept any longer.
+std::optional<Tenant> Retention::tenant_of(const Job& job) const {
+  Tenant tenant{job.record().artist(), bytes_of(job),
+                std::nullopt,          context_.options.limits.keep_images,
+                tiles_of(job),         job.awaits_the_store(),
+                is_on_workers(job),    job.image().is_for_the_store()};
+  if (holds_no_room(job)) tenant.image_bytes -= image_bytes(job);
+  if (job.has_ended()) {
+    tenant.kept_for = kept_for(job);
+    if (tenant.kept_for == Duration{}) return std::nullopt;
+  } else if (!job.is_ending()) {
+    const double most = seconds(kLongestGuess);
+    const double end = job.estimate() ? min(job.estimate()->end, most) : most;
+    tenant.ends_in = Duration(static_cast<int64_t>(1e6 * end));
+  }
+  return tenant;
+}
+
+Tenant Retention::tenant_of(const pb::JobRecord& arriving) const {
+  return {arriving.artist(), arriving.film_bytes() + shots_.bytes_charged_to(arriving),
+          kLongestGuess, context_.options.limits.keep_images, arriving.tiles()};
+}
+
+void Retention::Census::add(const Tenant& tenant) {
+  const auto [entry, is_new] =
+      tenants.try_emplace({std::string(tenant.artist), tenant.ends_in.has_value(),
+                           tenant.awaits_the_store, tenant.is_on_workers},
+                          tenant);
+  Tenant& sum = entry->second;
+  sum.artist = std::get<std::string>(entry->first);
+  if (is_new) return;
+  sum.image_bytes += tenant.image_bytes;
+  sum.tiles += tenant.tiles;
+  ++sum.jobs;
+}
+
+bool Retention::fits_beside_the_census(const pb::JobRecord& record, uint64_t bytes) const {
+  if (!census_) return false;
+  std::vector<Tenant> tenants;
+  uint64_t on_disks = bytes;
+  for (const auto& [kind, tenant] : census_->tenants) {
+    tenants.push_back(tenant);
+    if (tenant.ends_in || (context_.store.exists() && tenant.is_on_workers))
+      on_disks += tenant.image_bytes;
+  }
+  const std::optional<uint64_t> spare = spare_room(membership_.writable());
+  if (spare && 2 * on_disks >= *spare) return false;
+  JobLimits most = limits(membership_.writable(), census_->ended_bytes);
+  most.tiles = context_.options.limits.tiles;
+  try {
+    check_room(tenants, record.artist(), bytes, record.tiles(), most, {},
+               spare ? most_kept_tiles(membership_.writable(), membership_) : most.tiles);
+  } catch (const NoRoom&) {
+    return false;
+  }
+  return true;
+}
+
+// A large board's disks are claimed afresh only at the next `claim_room`.
+void Retention::admit(const pb::JobRecord& record,
+                      const std::map<uint32_t, pb::JobRecord>& arriving) {
+  if (!census_) return claim_room(arriving);
+  census_->add(tenant_of(record));
+  context_.memory.jobs += leader_bytes_of(record.tiles(), false);
+}
+
 void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
+  census_.reset();
+  if (jobs_.size() >= kLeastJobsForACensus) {
+    census_ = Census{.ended_bytes = ended_bytes()};
+    for (const auto& entry : jobs_) {
+      if (const std::optional<Tenant> tenant = tenant_of(entry.second)) census_->add(*tenant);
+    }
+    for (const auto& entry : arriving) census_->add(tenant_of(entry.second));
+  }
   context_.memory.jobs = 0;
   for (const auto& [number, job] : jobs_) {
     if (!job.has_ended() || kept_for(job) > Duration{})
@@ -212,9 +292,7 @@ void Retention::check_room_for(const pb::JobRecord& record,
     throw BadInput("the image and its shot would take about {}, and the farm keeps {} at most",
                    format_size(bytes), format_size(stated.image_bytes));
   }
-  const auto guess = [](double seconds) {
-    return Duration(static_cast<int64_t>(1e6 * min(seconds, kMostSecondsGuessed)));
-  };
+  if (fits_beside_the_census(record, bytes)) return;
   JobLimits most = limits(membership_.writable());
   most.tiles = stated.tiles;
   // A draft's image stays beside its refinement's, and the two must leave a quarter to others.
@@ -222,28 +300,13 @@ void Retention::check_room_for(const pb::JobRecord& record,
   std::vector<Tenant> tenants;
   tenants.reserve(jobs_.size() + arriving.size());
   for (const auto& [number, job] : jobs_) {
-    Tenant tenant{job.record().artist(),
-                  bytes_of(job),
-                  std::nullopt,
-                  stated.keep_images,
-                  tiles_of(job),
-                  job.awaits_the_store(),
-                  is_on_workers(job),
-                  job.image().is_for_the_store(),
-                  follows(record, job) && !counts_twice};
-    if (holds_no_room(job)) tenant.image_bytes -= image_bytes(job);
-    if (job.has_ended()) {
-      tenant.kept_for = kept_for(job);
-      if (tenant.kept_for == Duration{}) continue;
-    } else if (!job.is_ending() && !(number == record.supersedes() && job.can_be_superseded())) {
-      tenant.ends_in = guess(job.estimate() ? job.estimate()->end : kMostSecondsGuessed);
-    }
-    tenants.push_back(tenant);
+    std::optional<Tenant> tenant = tenant_of(job);
+    if (!tenant) continue;
+    tenant->is_followed = follows(record, job) && !counts_twice;
+    if (number == record.supersedes() && job.can_be_superseded()) tenant->ends_in.reset();
+    tenants.push_back(*tenant);
   }
-  for (const auto& [number, other] : arriving) {
-    tenants.push_back({other.artist(), other.film_bytes() + shots_.bytes_charged_to(other),
-                       guess(kMostSecondsGuessed), stated.keep_images, other.tiles()});
-  }
+  for (const auto& entry : arriving) tenants.push_back(tenant_of(entry.second));
   std::optional<uint64_t> inherited_tiles;
   if (const auto old = jobs_.find(record.supersedes());
       old != jobs_.end() && old->second.can_be_superseded())

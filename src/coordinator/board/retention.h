@@ -36,6 +36,8 @@ class Retention {
                       const HeldScene* scene = nullptr) const;
   // Sets aside, on each disk, its part of what the unfinished and `arriving` jobs may yet write.
   void claim_room(const std::map<uint32_t, pb::JobRecord>& arriving);
+  // The same, for a job that has just joined `arriving`.
+  void admit(const pb::JobRecord& record, const std::map<uint32_t, pb::JobRecord>& arriving);
   // Returns the jobs that should expire now.
   std::vector<uint32_t> review();
   // Returns the jobs whose images the workers should leave to the store.
@@ -50,13 +52,26 @@ class Retention {
     std::map<std::string_view, uint64_t> by_artist;
     uint64_t all = 0;
   };
+  // A large board in sums: its jobs as `claim_room` last found them, and all that have come since.
+  // A job that would fit beside those is admitted without a look at each.
+  struct Census {
+    // By artist, and by whether they are unfinished, await the store, and are on the workers.
+    std::map<std::tuple<std::string, bool, bool, bool>, Tenant> tenants;
+    uint64_t ended_bytes = 0;
 
+    void add(const Tenant& tenant);
+  };
+
+  uint64_t ended_bytes() const;
+  std::optional<Tenant> tenant_of(const Job& job) const;
+  Tenant tenant_of(const pb::JobRecord& arriving) const;
+  bool fits_beside_the_census(const pb::JobRecord& record, uint64_t bytes) const;
   uint64_t copies() const { return membership_.most_copies(); }
   Workers workers_expected(Duration absence) const;
   bool are_many_absent(Duration least) const;
   bool do_disks_mislead() const;
   uint64_t tiles_of_the_whole_farm() const;
-  JobLimits limits(const Workers& workers) const;
+  JobLimits limits(const Workers& workers, std::optional<uint64_t> ended = {}) const;
   JobLimits limits_of_the_whole_farm() const;
   std::optional<uint64_t> spare_room(const Workers& workers) const;
   // What the unfinished and `arriving` jobs but one may yet write of each copy.
@@ -73,6 +88,7 @@ class Retention {
   const Membership& membership_;
   const std::map<uint32_t, Job>& jobs_;
   const ShotStore& shots_;
+  std::optional<Census> census_;
   Instant last_room_ = context_.runtime.now();  // Since then the farm has lacked room.
   Instant next_making_way_;
   Instant last_long_absence_ = Instant::min();  // Of many workers, for long enough to be repaired.

@@ -12,6 +12,10 @@ namespace ferry {
 
 // What an artist waits for is reviewed in every tick, upkeep less often, and what is costly least.
 inline constexpr Duration kLeaderTick = 20ms;
+// A tick looks at every worker, so on a very large farm there are fewer.
+constexpr Duration leader_tick(size_t workers) {
+  return std::max<Duration>(kLeaderTick, kLeaderTick * static_cast<int>(workers) / 1000);
+}
 inline constexpr Duration kUpkeepPeriod = 200ms;
 inline constexpr Duration kCostlyPeriod = 1s;
 
@@ -69,7 +73,7 @@ inline constexpr Duration kTakeoverSilence = 4600ms;
 inline constexpr Duration kDoubtSilence = 5s;
 inline constexpr Duration kResignationSilence = 10s;
 
-static_assert(kLeaderTick < kUpkeepPeriod && kUpkeepPeriod < kCostlyPeriod);
+static_assert(leader_tick(kMaxWorkers) < kUpkeepPeriod && kUpkeepPeriod < kCostlyPeriod);
 static_assert(2 * heartbeat_spacing(kMaxWorkers) <= kProbeAfter, "one late beat is no silence");
 static_assert(2 * heartbeat_spacing(kMaxWorkers) < kReportDelay && kReportDelay < kReportingTime);
 static_assert(kProbeAfter < kRestartTime && kRestartTime < kLeastSilence);

@@ -1,12 +1,14 @@
 #include "coordinator/film/steal_targets.h"
 
 #include <algorithm>
+#include <boost/container/static_vector.hpp>
 
 namespace ferry {
 namespace {
 
 // A keeper is suggested to one more thief for every this many paths that it has left.
 constexpr uint64_t kPathsPerThief = 1024;
+constexpr size_t kMostVictims = 6;  // Two neighbours, and two from each lottery.
 
 // A keeper's lag is the work that it has left beyond this fraction of the farm's average share.
 constexpr double kLead = 0.9;
@@ -55,14 +57,14 @@ std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_victims(
     return backlog.paths - min(backlog.paths, static_cast<uint64_t>(on_time));
   });
 
-  std::map<WorkerNumber, std::vector<WorkerNumber>> victims;
+  std::vector<boost::container::static_vector<WorkerNumber, kMostVictims>> lists(backlogs.size());
   std::vector<uint64_t> thieves(backlogs.size());
   const auto suggest_to_each = [&](const auto& victim_for) {
     for (size_t place = 0; place < backlogs.size(); ++place) {
       const size_t victim = victim_for(place);
       if (!backlogs[place].may_steal || victim == place || victim >= backlogs.size()) continue;
       const Backlog& backlog = backlogs[victim];
-      std::vector<WorkerNumber>& list = victims[backlogs[place].worker];
+      auto& list = lists[place];
       if (backlog.paths == 0 || thieves[victim] > 2 + backlog.paths / kPathsPerThief ||
           std::ranges::count(list, backlog.worker) > 0) {
         continue;
@@ -79,6 +81,12 @@ std::map<WorkerNumber, std::vector<WorkerNumber>> suggest_victims(
   for (const size_t shift : {size_t{1}, 1 + halves / 2}) {
     for (const Lottery* lottery : {&by_pass, &by_paths})
       suggest_to_each([&](size_t place) { return lottery->draw(2 * place + shift, halves); });
+  }
+  std::map<WorkerNumber, std::vector<WorkerNumber>> victims;
+  for (size_t place = 0; place < backlogs.size(); ++place) {
+    if (lists[place].empty()) continue;
+    victims.try_emplace(victims.end(), backlogs[place].worker, lists[place].begin(),
+                        lists[place].end());
   }
   return victims;
 }

@@ -105,13 +105,15 @@ void Job::close() {
 }
 
 const Stage& Job::stage() const {
-  if (is_piloting()) return pilot_->stage();
-  return is_training() ? *training_->stage() : *frame_;
+  if (is_training()) return *training_->stage();
+  return is_piloting() && !frame_->is_traced() ? pilot_->stage() : *frame_;
 }
 
-Stage& Job::traced_stage() {
-  if (is_piloting()) return pilot_->stage();
-  return is_training() ? *training_->stage() : *frame_;
+Stage& Job::traced_stage() { return const_cast<Stage&>(stage()); }
+
+bool Job::may_be_done() const {
+  return is_open() &&
+         (stage().film().may_be_done() || (is_piloting() && pilot_->stage().film().may_be_done()));
 }
 
 void Job::hold_light_cache() {
@@ -159,7 +161,7 @@ void Job::hear_of_pilot(WorkerNumber worker, const pb::JobReport& report) {
   if (!pilot_ || pilot_->stage().id() != report.job()) return;
   pilot_->hear(worker, report);
   accounts_.hear(worker, report);
-  if (is_piloting()) hear_of_troubles(worker, report);
+  if (&stage() == &pilot_->stage()) hear_of_troubles(worker, report);
 }
 
 void Job::hear_of_training(WorkerNumber worker, const pb::JobReport& report) {
@@ -204,7 +206,8 @@ bool Job::review(const Job* refined) {
   if (!is_tracing() || film().is_started()) std::string().swap(shot_text_);
   if (!has_ended()) frame_->film().review_arrears();
   if (is_tracing()) stalls_.review(stage().film(), accounts_.effort());
-  if (&stage() != frame_.get()) review_early_stage(traced_stage());
+  if (is_piloting()) review_early_stage(pilot_->stage());
+  if (is_training()) review_early_stage(*training_->stage());
   const bool has_news = frame_->review_keepers(stalls_, room_.share);
   // A keeper waits for any state that it is told to inherit, so it must hear when that has gone.
   const uint64_t refined_revision = refined != nullptr ? refined->image_.revision() : 0;
@@ -321,11 +324,12 @@ bool Job::is_past_its_pilot() const {
          record().progress() > 0;
 }
 
-void Job::offer_a_pilot() {
-  if (!pilot_ && !is_past_its_pilot()) pilot_ = Pilot::make(context_, membership_, *this, shot());
+void Job::offer_a_pilot(bool beside) {
+  if (is_past_its_pilot()) return;
+  if (!pilot_) pilot_ = Pilot::make(context_, membership_, *this, shot());
+  waits_for_its_pilot_ = !beside;
 }
 
-// One stage is traced at a time, so a job never needs the workers' memory for two.
 void Job::set_tracing(bool tracing, std::string waiting_for) {
   FERRY_ASSERT(is_open() && (!tracing || needs_tracing()));
   waiting_for_ = std::move(waiting_for);
@@ -338,15 +342,25 @@ void Job::set_tracing(bool tracing, std::string waiting_for) {
     intend().set_piloted_at(context_.runtime.unix_seconds());
     save();  // That tells the clients which watch the job.
   }
-  const bool pilots = tracing && pilot_ && pilot_->is_worth_waiting_for() && !is_past_its_pilot();
+  // When a job that has been stopped goes on, the workers have room for only one of its stages.
+  waits_for_its_pilot_ |= !tracing;
+  const bool pilots = tracing && pilot_ && pilot_->is_worth_tracing() &&
+                      (!waits_for_its_pilot_ || !is_past_its_pilot());
+  const bool goes_further = tracing && !(pilots && waits_for_its_pilot_);
   if (training_) training_->review();
-  const bool trains = tracing && !pilots && training_ && training_->is_needed();
+  const bool trains = goes_further && training_ && training_->is_needed();
   if (is_tracing()) traced_stage().set_endangered(endangered_blobs(tracing));
-  if (tracing != is_tracing() || pilots != is_piloting() || trains != is_training())
-    stalls_.reset();
+  const auto before = std::pair(is_tracing(), stage().id());
   if (pilot_) pilot_->stage().set_traced(pilots);
   if (training_) training_->set_traced(trains);
-  frame_->set_traced(tracing && !pilots && !trains);
+  frame_->set_traced(goes_further && !trains);
+  if (before != std::pair(tracing, stage().id())) stalls_.reset();
+}
+
+// Only a job that has been traced has an earlier stage, or follows its scene to another host.
+uint64_t Job::plan_revision() const {
+  if (is_tracing() || pilot_ || (training_ && training_->has_begun())) return UINT64_MAX;
+  return frame_->last_revision();
 }
 
 void Job::add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const {

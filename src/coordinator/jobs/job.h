@@ -40,8 +40,10 @@ class Job : public RecordedJob {
   const KeptImage& image() const { return image_; }
   KeptImage& image() { return image_; }
   const Stage& frame() const { return *frame_; }
-  // The stage that is being traced, or else the frame.
+  // The latest stage that is being traced, or else the frame.
   const Stage& stage() const;
+  // Whether its pilot is being traced as well as that.
+  bool has_a_pilot_beside() const { return is_piloting() && &stage() != &pilot_->stage(); }
   // The stage of that number, for a client. Throws RefusedForNow for a pilot that is not whole.
   const Stage& stage_to_fetch(uint32_t number) const;
   const Shot& shot() const { return frame_->shot(); }
@@ -77,10 +79,12 @@ class Job : public RecordedJob {
   // the job that this one refines, or null. Returns true if it went over all the tiles, which is
   // the only costly part.
   bool review(const Job* refined);
+  // No worker's plan for the job has changed after this revision.
+  uint64_t plan_revision() const;
   // Adds whatever has changed for the worker since that revision.
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
-  // Whether enough final states have been reported that its stage may be over.
-  bool may_be_done() const { return is_open() && stage().film().may_be_done(); }
+  // Whether enough final states have been reported that a stage may be over.
+  bool may_be_done() const;
   // Whether some state that this leader found on the workers has yet to be recorded. Clients may
   // have been shown its count, if etcd has gone back in time since.
   bool has_arrears() const { return !has_ended() && film().has_arrears(); }
@@ -96,8 +100,9 @@ class Job : public RecordedJob {
   // Rises with any work that would be kept if the job were stopped.
   double headway() const { return film().progress() + (training_ ? training_->progress() : 0); }
   bool is_tracing() const { return is_open() && stage().is_traced(); }
-  // Has the job begin with a pilot, unless its frame is too small for one, or has begun.
-  void offer_a_pilot();
+  // Has the job begin with a pilot, unless its frame is too small for one, or has begun. The next
+  // stage is traced `beside` the pilot, or else waits for it.
+  void offer_a_pilot(bool beside);
   // `waiting_for` is why a job that needs tracing is not being traced.
   void set_tracing(bool tracing, std::string waiting_for);
   // A job has no estimate while it has an obstacle.
@@ -161,6 +166,7 @@ class Job : public RecordedJob {
   uint32_t next_try_ = 0;
   std::unique_ptr<Stage> frame_;
   std::unique_ptr<Pilot> pilot_;
+  bool waits_for_its_pilot_ = true;
   std::unique_ptr<Training> training_;  // If the shot has a light cache.
   KeptImage image_{context_, membership_, *this};
   uint64_t refined_revision_ = 0;  // That of the refined job's image, or zero if there is none.

@@ -58,7 +58,7 @@ void JobAccounts::hear(WorkerNumber worker, const pb::JobReport& report) {
   };
   const Effort added{1e-6 * rise(&pb::JobCounters::busy_microseconds),
                      rise(&pb::JobCounters::finished_paths), rise(&pb::JobCounters::rays),
-                     rise(&pb::JobCounters::retried_paths)};
+                     rise(&pb::JobCounters::retried_paths), rise(&pb::JobCounters::hops)};
   effort_ += added;
   if (!is_new) unpaid_ += added;
   entry->second.counters = report.counters();

@@ -10,12 +10,14 @@ struct Effort {
   double paths = 0;
   double rays = 0;
   double retried_paths = 0;
+  double hops = 0;
 
   Effort& operator+=(const Effort& other) {
     thread_seconds += other.thread_seconds;
     paths += other.paths;
     rays += other.rays;
     retried_paths += other.retried_paths;
+    hops += other.hops;
     return *this;
   }
 };

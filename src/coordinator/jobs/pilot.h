@@ -8,9 +8,9 @@ namespace ferry {
 // sample. It is a pure function of the job's record, and no promise covers it. So etcd has nothing
 // of it, and each tile has one keeper, which shows the tile without waiting for its disk.
 //
-// The frame waits for its pilot, whose rays would otherwise queue behind the frame's. But the frame
-// never depends on it: a pilot that fails or gets stuck is given up, and a tile that is lost after
-// the frame has begun is not traced again.
+// On a cold farm the frame waits for its pilot, whose rays would otherwise queue behind the frame's
+// copies. But the frame never depends on it: a pilot that fails or gets stuck is given up, and a
+// tile that is lost once the pilot has stopped is not traced again.
 class Pilot {
  public:
   // Returns null if the job's frame, whose bare shot is given, is to have no pilot.
@@ -26,7 +26,7 @@ class Pilot {
   void review();
   // Whether every tile can be fetched now.
   bool is_whole() const { return was_whole_ && stage_.film().lost_tiles().empty(); }
-  bool is_worth_waiting_for() const { return !was_whole_ && !is_given_up_; }
+  bool is_worth_tracing() const { return !was_whole_ && !is_given_up_; }
 
  private:
   const Runtime& runtime_;

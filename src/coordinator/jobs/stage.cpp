@@ -115,6 +115,7 @@ void Stage::publish(const Stage* refined, bool is_urgent, bool has_all_reports) 
   if (last_published_ == Instant{} && is_traced_) revision_ = revision;
   unpublished_ = !has_all_reports;
   last_published_ = context_.runtime.now();
+  published_revision_ = revision;
 }
 
 pb::JobPlan* Stage::add_to_plan(WorkerNumber worker, uint64_t since, const std::string& shot_text,

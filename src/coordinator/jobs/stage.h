@@ -46,6 +46,8 @@ class Stage {
   // Brings the workers' plans up to date. `refined` is the stage whose states this one inherits, or
   // null. Until the leader `has_all_reports`, tiles that seem lost may not be.
   void publish(const Stage* refined, bool is_urgent, bool has_all_reports);
+  // The last revision that changed any worker's plan for it, if it is not being traced.
+  uint64_t last_revision() const { return max(revision_, published_revision_); }
   // Adds whatever has changed for the worker since that revision, and returns it, or null.
   // `shot_text` may be empty.
   pb::JobPlan* add_to_plan(WorkerNumber worker, uint64_t since, const std::string& shot_text,
@@ -74,6 +76,7 @@ class Stage {
   std::vector<BlobId> endangered_;  // As in JobPlan.
   bool unpublished_ = true;
   Instant last_published_;
+  uint64_t published_revision_ = 0;
   uint64_t revision_ = 0;  // When the part of the plan that all workers get last changed.
 };
 

@@ -161,6 +161,7 @@ void Membership::review() {
   if (has_changed) ++copies_revision_;
   revision_ = context_.plan.stamp_urgent();
   list_live_workers();
+  encode_listings();
 }
 
 void Membership::list_by_standing() {
@@ -386,17 +387,29 @@ uint64_t Membership::state_hash(WorkerNumber worker) const {
                  wanted_copies());
 }
 
-pb::LiveWorkers Membership::live_workers(uint64_t since) const {
-  pb::LiveWorkers live_workers;
+// Encoded messages that are laid end to end are read as one, which has all their entries.
+void Membership::encode_listings() {
+  std::map<uint64_t, std::string> by_revision;
   for (const Member& member : members_) {
-    if (member.listing_revision <= since) continue;
+    pb::LiveWorkers entry;
     if (member.listing) {
-      *live_workers.add_peers() = *member.listing;
+      *entry.add_peers() = *member.listing;
     } else {
-      live_workers.add_gone(member.record.number());
+      entry.add_gone(member.record.number());
     }
+    entry.AppendToString(&by_revision[member.listing_revision]);
   }
-  return live_workers;
+  listings_.clear();
+  listings_since_.clear();
+  for (const auto& [revision, entries] : by_revision) {
+    listings_since_[revision] = listings_.size();
+    listings_ += entries;
+  }
+}
+
+std::string Membership::encoded_live_workers(uint64_t since) const {
+  const auto first = listings_since_.upper_bound(since);
+  return first == listings_since_.end() ? "" : listings_.substr(first->second);
 }
 
 pb::WorkerInfo Membership::info(WorkerNumber worker) const {

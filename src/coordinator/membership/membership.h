@@ -209,7 +209,8 @@ class Membership {
 
   // Changes whenever `up`, `writable`, `leaving` or `homes` does.
   uint64_t revision() const { return revision_; }
-  pb::LiveWorkers live_workers(uint64_t since) const;
+  // A pb::LiveWorkers, which every worker is sent, and which is therefore kept encoded.
+  std::string encoded_live_workers(uint64_t since) const;
   pb::WorkerInfo info(WorkerNumber worker) const;
 
  private:
@@ -239,6 +240,7 @@ class Membership {
   void note_rival(Member& member, const std::string& address);
   void admit(Member& member, const pb::WorkerRecord& claimed);
   void list_live_workers();
+  void encode_listings();
 
   LeaderContext& context_;
   std::function<void(WorkerNumber)> on_restart_;
@@ -264,6 +266,8 @@ class Membership {
   size_t domains_ = 0;          // Among the writable workers, as far as copies need them.
   bool knows_domains_ = false;  // Among all that are not forgotten.
   bool live_workers_changed_ = false;
+  std::string listings_;  // Each worker's encoded entry, in the order in which they changed.
+  std::map<uint64_t, size_t> listings_since_;  // Where those of each revision begin.
   uint64_t revision_ = 1;
   uint64_t copies_revision_ = 1;
   bool store_is_out_of_reach_ = false;  // That decides whether its copies count.

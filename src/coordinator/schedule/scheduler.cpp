@@ -2,6 +2,7 @@
 
 #include "coordinator/schedule/job_fit.h"
 #include "protocol/stages.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -148,7 +149,8 @@ void Scheduler::note_cost_of_view(const Job& job) {
   const Effort effort = job.accounts().effort();
   if (job.record().transient() || job.record().previewed_at() == 0 || effort.paths == 0) return;
   ViewCost& cost = view_costs_[job.frame().view()];
-  if (job.place() >= cost.place) cost = {job.place(), effort.thread_seconds / effort.paths};
+  if (job.place() >= cost.place)
+    cost = {job.place(), effort.thread_seconds / effort.paths, effort.hops / effort.paths};
   if (view_costs_.size() <= kViewsWithCosts) return;
   view_costs_.erase(std::ranges::min_element(view_costs_, {},
                                              [](const auto& entry) { return entry.second.place; }));
@@ -162,6 +164,34 @@ bool Scheduler::is_too_brief_for_a_pilot(size_t place) const {
   const auto cost = view_costs_.find(job.frame().view());
   if (cost == view_costs_.end()) return paths <= kMostPathsOfADraft && places_[place].is_brief;
   return cost->second.seconds * paths < FairShare::kBriefWork * threads();
+}
+
+void Scheduler::note_camera(const Job& job) {
+  uint64_t workers = 0;
+  for (const WorkerNumber worker : membership_.up())
+    workers = hash_of(workers, worker, membership_[worker].record.session());
+  std::string camera =
+      fmt::format("{} {} {}", workers, job.host().id(), camera_to_json(job.shot().camera));
+  if (camera != camera_) camera_since_ = job.place();
+  camera_ = std::move(camera);
+}
+
+// Whether these very workers have traced the job's view, and no other camera since. They then have
+// its replicas and pages, and its frame has few copies to make. A frame whose paths
+// mostly hop fills the network's queues even so.
+bool Scheduler::is_warm_for(const Job& job) const {
+  const auto cost = view_costs_.find(job.frame().view());
+  return cost != view_costs_.end() && cost->second.place >= camera_since_ &&
+         job.place() > camera_since_ && cost->second.hops < 1;
+}
+
+// While a job waits for its pilot the farm is idle only if the job is alone.
+void Scheduler::begin(size_t place, bool is_alone) {
+  Job& job = *line_[place];
+  note_camera(job);
+  if (is_too_brief_for_a_pilot(place) && !context_.options.pilots_small_frames) return;
+  job.offer_a_pilot(is_alone && is_warm_for(job) &&
+                    2 * job.record().frame_bytes() <= frame_memory(membership_));
 }
 
 std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting) const {
@@ -272,11 +302,13 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
       job.set_tracing(false, waits.contains(number) ? waits.at(number) : no_room_at(place));
       continue;
     }
-    if (!job.is_tracing() &&
-        (!is_too_brief_for_a_pilot(place) || context_.options.pilots_small_frames))
-      job.offer_a_pilot();
+    if (!job.is_tracing()) begin(place, running.size() == 1);
     job.set_tracing(true, "");
     starts_.try_emplace(number, Start{job.accounts().effort().thread_seconds, job.headway()});
+    if (job.has_a_pilot_beside()) {
+      lineup.push_back(pilot_number(number));
+      brief.push_back(pilot_number(number));
+    }
     const uint32_t stage = job_number(job.stage().id());
     lineup.push_back(stage);
     if (places_[place].is_brief || is_a_pilot(stage)) brief.push_back(stage);
@@ -287,7 +319,7 @@ void Scheduler::follow(const Running& running, const Waits& waits) {
     if (first_places.contains(id)) scene.set_view(line_[first_places.at(id)]->frame().view());
     scene.set_traced(first_places.contains(id));
   }
-  // A pilot is a small part of its job's work, and its frame waits for it.
+  // A pilot is a small part of its job's work, and its artist waits for it.
   std::stable_partition(lineup.begin(), lineup.end(), is_a_pilot);
   if (lineup == lineup_ && brief == brief_) return;
   lineup_ = std::move(lineup);
@@ -318,7 +350,9 @@ bool Scheduler::make_room(size_t place, Running& running) const {
   next.insert(place);
   const auto fits = [&] {
     uint64_t bytes = 0;
-    for (const size_t member : next) bytes += line_[member]->record().frame_bytes();
+    for (const size_t member : next)
+      bytes +=
+          line_[member]->record().frame_bytes() * (line_[member]->has_a_pilot_beside() ? 2 : 1);
     return next.size() == 1 ||
            (next.size() <= kMaxTracedJobs && bytes <= frame_memory(membership_));
   };

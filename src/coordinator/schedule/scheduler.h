@@ -28,10 +28,11 @@ class Scheduler {
     double thread_seconds = 0;
     double progress = 0;
   };
-  // What the latest frame of a view took for each path, in seconds of a thread.
+  // What the latest frame of a view took for each path, in seconds of a thread and in hops.
   struct ViewCost {
     uint32_t place = 0;  // That job's.
     double seconds = 0;
+    double hops = 0;
   };
   using Running = std::set<size_t>;  // The jobs to trace, as indices into `line_`.
   // Why some jobs must wait even if the workers have room for them, by their numbers.
@@ -43,6 +44,9 @@ class Scheduler {
   void charge(const std::map<uint32_t, Job*>& jobs);
   void note_cost_of_view(const Job& job);
   bool is_too_brief_for_a_pilot(size_t place) const;
+  void note_camera(const Job& job);
+  bool is_warm_for(const Job& job) const;
+  void begin(size_t place, bool is_alone);
   std::vector<Claim> claims_of(std::span<Job* const> wanting) const;
   double threads() const;
   double cost_of_a_path(const Job& job, double threads) const;
@@ -68,6 +72,10 @@ class Scheduler {
   std::map<uint32_t, Start> starts_;
   std::map<std::string, Effort> effort_by_scene_;
   std::map<std::string, ViewCost> view_costs_;
+  // The workers, scene and camera of the last job to start, and the place from which all have
+  // had the same.
+  std::string camera_;
+  uint32_t camera_since_ = 0;
   std::vector<uint32_t> lineup_;  // The numbers of the stages that are traced.
   std::vector<uint32_t> brief_;   // Those of the lineup that are brief.
   uint64_t lineup_revision_ = 1;

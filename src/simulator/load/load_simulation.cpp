@@ -291,7 +291,12 @@ class LoadSimulation {
         static_cast<double>(info.counters().hops()) / static_cast<double>(info.paths());
     report.share_traced_again = paths_started(job) / static_cast<double>(info.paths()) - 1;
     report.paths = info.paths();
-    for (const auto& [machine, work] : work_[job]) report.cast_steps += work.cast_steps;
+    report.begun_seconds = report.seconds;
+    for (const auto& [machine, work] : work_[job]) {
+      report.cast_steps += work.cast_steps;
+      if (work.first_turn > 0)
+        report.begun_seconds = min(report.begun_seconds, work.first_turn - info.submitted_at());
+    }
     report.counters = info.counters();
     request.mutable_explain()->set_job(job);
     report.retries = ask(request).explanation().retries();

@@ -78,6 +78,7 @@ struct FrameReport {
   std::string view;
   double seconds = 0;        // From the submit until the job is done.
   double pilot_seconds = 0;  // Zero if it had no pilot picture.
+  double begun_seconds = 0;  // Until the first worker began the frame itself.
   double cache_seconds = 0;  // Until its light cache was made, or zero.
   // From the training's last ray to the frame's first, on the worker that began last.
   double handover_seconds = 0;

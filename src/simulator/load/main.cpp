@@ -97,6 +97,7 @@ void print_json(const std::vector<FrameReport>& reports) {
     frames.push_back({{"view", frame.view},
                       {"failure", frame.failure},
                       {"seconds", frame.seconds},
+                      {"pilot_seconds", frame.pilot_seconds},
                       {"cache_seconds", frame.cache_seconds},
                       {"handover_seconds", frame.handover_seconds},
                       {"preview_seconds", frame.preview_seconds},

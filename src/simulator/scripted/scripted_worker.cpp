@@ -130,9 +130,11 @@ void ScriptedWorker::work() {
   }
   if (process_.now() - last_second_ < 1s) return;
   last_second_ = process_.now();
+  std::vector<JobId> traced;
   for (const auto& [job, film] : films_) {
-    if (film.is_traced) link_.touch_job(job);
+    if (film.is_traced) traced.push_back(job);
   }
+  link_.offer_accounts(traced);
 }
 
 // The worker cycles through its tiles of all the frames.
@@ -205,7 +207,8 @@ pb::JobReport ScriptedWorker::report(JobId job) {
   const bool is_traced = film != films_.end() && film->second.is_traced;
   const uint32_t accounted = jobs_with_accounts(context_.cluster.live_workers.size());
   const std::set<JobId>& all = jobs_.all();
-  if (is_traced || all.size() <= accounted || job >= *std::prev(all.end(), accounted))
+  if (is_traced ? link_.wants_accounts()
+                : all.size() <= accounted || job >= *std::prev(all.end(), accounted))
     add_account(work, report);
   if (!is_traced) return report;
   for (const auto& [tile, plan] : film->second.tiles) {

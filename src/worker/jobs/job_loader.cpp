@@ -225,8 +225,20 @@ void JobLoader::load_jobs() {
       job.common.reset();
     const bool has_blobs = fetch_blobs(job);
     if (!in_memory) load_scene(scene->index);
-    if (in_memory && has_blobs) build_frame(job, in_memory);
+    if (in_memory && has_blobs && share_with_pilot(job, *in_memory)) build_frame(job, in_memory);
   }
+}
+
+// A stage that is traced beside its pilot takes over what that has built. Returns false while it
+// must wait for that.
+bool JobLoader::share_with_pilot(Job& job, const LoadedScene& scene) const {
+  const auto found = jobs_.find(pilot_number(owner_of(job_number(job.plan.job()))));
+  if (job.common || found == jobs_.end()) return true;
+  const Job& pilot = found->second;
+  if (pilot.common && pilot.common->core->scene == scene.index &&
+      pilot.plan.shot().id() == job.plan.shot().id())
+    job.common = pilot.common;
+  return !pilot.is_building;
 }
 
 bool JobLoader::fetch_blobs(Job& job) {

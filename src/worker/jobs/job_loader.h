@@ -69,6 +69,7 @@ class JobLoader {
   void save(const Job& job, const BlobId& id);
   void find_room();
   void load_jobs();
+  bool share_with_pilot(Job& job, const LoadedScene& scene) const;
   // Returns true if the job already has all its blobs.
   bool fetch_blobs(Job& job);
   void note_fetch(Job& job, const pb::BlobRef& blob, const std::string& error);

@@ -70,7 +70,8 @@ TEST(Drainer, TheEndOfADrainCallsForNoAudit) {
   membership.set_needed_for(2, "");
   workers.run_for(1s);
   EXPECT_EQ(membership.copies_revision(), audited_at);
-  const pb::LiveWorkers news = membership.live_workers(planned_at);
+  pb::LiveWorkers news;
+  ASSERT_TRUE(news.ParseFromString(membership.encoded_live_workers(planned_at)));
   ASSERT_EQ(news.peers_size(), 1);
   EXPECT_TRUE(news.peers(0).drained());
 }
