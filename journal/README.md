@@ -69,6 +69,7 @@ the commits that it cites.
 | [sequences](sequences.md) | How does a farm render and write thousands of frames as one order? | A record of its own keeps three ordinary jobs in the queue, and a client inside the leader's process writes each file. | Workers are busy for 97% of a sequence of 2.5 s frames, in the simulator |
 | [several-scenes](several-scenes.md) † | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
 | [small-jobs-in-a-crowd](small-jobs-in-a-crowd.md) | Why did drafts still miss among thirty artists? | They waited for scenes' turns, and for finals' turns at each hop. | The worst drafts took 1.06 and 0.67 of their limit, down from 1.19 and 1.13 |
+| [waits-between-stages](waits-between-stages.md) | Which of a job's waits can go? | A warm frame starts beside its pilot, and the light cache goes down its tree in small chunks. | 400 simulated workers begin the frame 0.35 s after the training, down from 0.46 |
 
 ## The control plane and faults
 

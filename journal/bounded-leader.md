@@ -73,8 +73,55 @@ finished jobs, a death there sends 21 MB from one callback, against a limit of 9
 - **The audit was first meant to be a queue of all jobs,** refilled at each change. A cursor and a revision in each job do the same
   with no queue.
 
+## 4,000 workers
+
+`leader_bench 4000 100 16` ran on a quiet machine beside nine other simulations, once for each build. "Before" is 386401b2.
+
+| Share of a core; longest callback in ms | Before | After | After, with 2,000 workers |
+|---|---|---|---|
+| Generating the harbor | 0.45; 48 | 0.39; 49 | 0.43; 46 |
+| A start | 0.91; 147 | 0.33; 43 | 0.19; 45 |
+| An idle farm | 0.17; 24 | 0.14; 28 | 0.09; 14 |
+| Running frames | 1.07; 42 | 0.72; 73 | 0.39; 33 |
+| A death | 1.17; 78 | 0.69; 70 | 0.42; 19 |
+| A join | 1.29; 90 | 0.60; 50 | 0.43; 25 |
+| An election | 1.44; 135 | 0.63; 65 | 0.51; 42 |
+
+The changes were measured only together.
+
+- The list of live workers is encoded once, where each plan used to build it.
+- Beyond 1,000 workers the ticks, a running job's accounts and the pages of finished jobs' reports are spaced in proportion. The leader then heard 40 MB in place of 139 while frames ran.
+- A traced job's review counts its workers towards the tick's budget. With 4,000 workers a tick reviews one frame, so beside 16 frames a new job may wait a second for its tiles.
+
+**The aim of half a core was missed** while 16 frames run, and so was the limit of 50 ms. No one cost stands out any more. The largest is the allocator, for the 64,000 pairs of a worker and a frame that each have reports and plans.
+A worker is sent a plan whenever its suggested victims change, which is at nearly every review, so that is the next thing to cut.
+
+With 1,000 workers and 2,000 finished jobs nothing changed: 0.25 to 0.57 of a core, and 0.78 in an election, on either build. With 4,000 workers the default `library-memory` has no room for those jobs, and the bench stops when its frames are refused.
+
+## A deep queue
+
+Each tick walked every open job over a dozen times, and so did each submit. Each plan asked every job for its news.
+
+- With over 400 open jobs, only the traced ones are reviewed in each tick. The walk comes once in 50 µs for each job.
+- The walk for expiry also sums the jobs by artist and kind. A job that fits beside those sums and the later arrivals is admitted at once. Any other is judged job by job, so a refusal is still exact, and still walks.
+- Plans go by a list of each job's last revision.
+
+Real processes took 3,000 tiny jobs with no worker up, and then three workers started (the script `backlog_waits_for_its_shots`). The two builds ran side by side on a busy machine.
+
+| | 386401b2 | After |
+|---|---|---|
+| The coordinators' CPU time for a submit, among the first 500; among the last | 6.5; 50 ms | 5.5; 9.8 ms |
+| Their share of a core with no request | 0.29 | 0.17 |
+| Jobs done after about 30 s | 258 | 386 |
+
+What still grows in the first row is the periodic walk, which that figure includes. Other runs had 404 and 234 jobs done before. One had only 70 after, while the simulated tests also filled the machine.
+
+Three more scripts hold at 386401b2: `large_frames_stall_their_keepers` at 0.88 of the small frame's rate ([large-films](large-films.md)), `refinement_takes_the_whole_farm`
+(`coordinator.JobBoard.ADraftAndItsRefinementLeaveAQuarterOfTheRoomToOthers`), and `sequence_shuts_out_other_artists` ([sequences](sequences.md)).
+
 ## Left
 
+- A plan that changes the list of jobs has the numbers of all the open ones, and `ferry status` lists every job.
 - With real sockets the leader's cost follows its messages. With 300 idle workers on one machine its loop took 0.11 of a core, over half
   of it in the kernel, and 0.16 during a 4K frame. On real machines its process still takes 0.36 of a core for a frame of 400 workers.
   Heartbeats spaced more widely should lower that. They were not tried, since they also carry the advice on whom to steal work from.

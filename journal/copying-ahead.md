@@ -153,6 +153,28 @@ A small worker's allowance is a megabyte in 4 s. So every server declined, thoug
 The pool of regions finds a region or a prototype by a hash of its blob and those of its companions, so a second scene reads nothing that the first has in memory. A scene that begins to be traced also takes the last one's replicas and counts.
 Both scenes are still charged for what they share, so two frames of a shot that are traced together each have half of the room. The leader keeps the heat of only the scenes being traced and the latest, and a new version's starts empty.
 
+## Idle copies displace colder ones
+
+On real machines idle copying gained nothing, because earlier views had taken half of the room. Such a copy may now displace replicas, as long as the replicas take no more room than they had.
+
+**Wrong guess: that the usual rule of displacement would do.** A draft has a sixteenth of its frame's visits, so it lost to whatever view had been traced before. The last view's visits are therefore scaled to ten seconds of tracing, and by 64 at most.
+
+These are from the model, with 64 workers, 1568 x 864 x 16 and a pause of 20 s before each frame. Each is one run.
+
+| Seconds; hops a path | Displacing nothing | By the visits as they are | By the scaled visits |
+|---|---|---|---|
+| Room for 30%: `waterfront`, then `aerial` | 6.16; 0.83 | 5.94; 0.83 | 6.13; 0.82 |
+| Then a draft of `market` | 0.99; 1.91 | 1.46; 2.25 | 1.47; 2.30 |
+| Then `market` | 9.53; 1.93 | 9.34; 1.94 | **8.01; 1.42** |
+| Room for 8%: `market`, a draft of `aerial`, then `aerial` | 7.60; 1.23 | 7.67; 1.21 | 7.46; 1.15 |
+| A draft of `waterfront`, then `waterfront` | 3.56; 0.30 | 3.39; 0.24 | **3.16; 0.15** |
+
+That `market` copied a tenth of what it had. **The aim of twice as fast was missed:** it is idle for 6% of its time, so what is left is tracing, and hops to regions for which there is no room.
+The draft of `market` pays half a second, since some of the replicas that it had found were displaced. Why `aerial` gains so little was not traced. None of this has run on real machines.
+
+**The hot regions' first holder was left as it is.** Seven of `waterfront`'s ten hottest regions share one. But by the code a replica comes from the second holder, along a tree in which nobody sends a region off its machine more than twice.
+So the first holder's port carries rays and pages, and not those copies.
+
 ## What is left
 
 - Charge shared regions once, on the workers and in the leader's turns.

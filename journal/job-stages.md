@@ -4,7 +4,7 @@
 
 **Decision:** a job traces a list of stages in turn. The workers take each stage for a job of its own, and the rest of the leader sees only the job. **Date:** 2027-01-10. **Status:** in use.
 
-**Since this was written,** the light cache has been built on this seam ([light-cache-on-the-farm](light-cache-on-the-farm.md)). That entry also has the stages' shared lights, and the present rule for which frames get a pilot.
+**Since this was written,** the light cache has been built on this seam ([light-cache-on-the-farm](light-cache-on-the-farm.md)). That entry also has the stages' shared lights, and the present rule for which frames get a pilot. A warm frame no longer waits for its pilot ([waits-between-stages](waits-between-stages.md)).
 
 ## The problem
 

@@ -35,3 +35,10 @@ The simulator, with 32 workers and a store that serves ten calls a second, in or
 | Its longest wait in the store | | 23.6 | 4.5 |
 | A frame of 154 blobs on empty workers | 15.4 | 31.8 | 28.5 |
 | Its longest wait in the store | | 13.1 | 8.5 |
+
+## A distant store
+
+A call used to be late after one second. So a store whose every call took longer had its windows closed to one call, though it had no queue. A call is now late after one and a half times the quickest of the last 10 s, between 1 and 3 s.
+200 reads of 1.2 s each then take under a minute, where one at a time would take four.
+
+The first rule was a second more than the quickest. That took some of a small store's own queue for distance, and the push above missed its limit under one timing in 40. The present rule missed it under none.

@@ -48,3 +48,31 @@ The simulator does not show the sag at a size that can be afforded, and there th
 
 On 400 real workers at `wide`, with all the other changes of a33d1f8d, four relights took 14.5 to 17.4 s. Workers were idle for 8 to 11% of them, and 43 to 51% of the rays were reused. An earlier release had been idle for 14 to 27% on another day,
 with one machine's network in trouble, so this rule's own gain is not known. The last 5% of the samples took 0.5 to 1.6 s in the finals of that run, which took 14 to 90 s. Two drafts took 1.6 and 1.1 s.
+
+### Whether relights have regressed
+
+At a2928fd1 two relights at `wide` reused 41 and 43% of their rays, against 45 to 50% in 0.2.0. The two builds before it have the same claims, and were not slower. These are later counts, of `waterfront` on 16 real workers with replicas of 10%.
+
+| Rays reused, in each relight | |
+|---|---|
+| 0.2.0, on a machine with three times as many busy threads as cores | 50, 51% |
+| 386401b2, on that machine | 49, 35% |
+| The same claims, on a quiet machine | 51, 53, 53% |
+
+So the claims lose nothing where speeds are steady, and can lose much where they are not. One cause was found by reading. A keeper that for a moment had no room for a unit, as when its disk is slow, took all its samples as begun.
+From then on it stole as eagerly as under a new seed. That is mended, but its gain was not measured.
+
+**Routes matter too.** A path that hopped left the rest of its hits on another worker, and loses them if a replica comes before the relight. On 24 simulated workers that really traced, a relight reused 43% while replicas were still coming, and 47% once they had all come.
+An idle farm now copies between frames, which 0.2.0 did not, and a2928fd1 had no forecast to make those copies earlier. That would explain its figures, but was not shown on that farm.
+
+**What lost (ef3fdedb).** Workers compared their shares of the work that each had done in the last frame, and not of their own tiles, and stole across passes only for the first preview.
+
+| Seconds; rays reused. The model, 48 workers | As it is | ef3fdedb | And only from keepers with 1.3 times as much left | With 1.6 times |
+|---|---|---|---|---|
+| `field` | 6.54; 89% | 6.53; 89% | 6.59; 89% | 6.51; 90% |
+| `skyline` | 9.00; 77% | 10.01; 74% | 9.72; 76% | 9.61; 77% |
+| `waterfront` | 8.88; 83% | 9.07; 82% | 8.41; 83% | 8.72; 84% |
+
+On the quiet real farm it reused 51, 52 and 49%.
+
+**The aim of 1.5 times 0.2.0 is out of reach by stealing.** About 61% of the rays can be reused, since a moved sun has new shadow rays. The quiet farm's relight took 54 CPU seconds against 83 for a new seed, so all 61% would save about a tenth more.

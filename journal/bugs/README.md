@@ -15,7 +15,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A light cache leaks a little light through a slanting thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
-- [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
 - [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
@@ -641,6 +640,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Frames went on resting in an outage, though the workers with their pages were back](rest-outlasts-the-pages-return.md)
 - [A leader that keeps restarting keeps the lead](restarting-leader-keeps-the-lead.md)
 - [On a slow shared disk, half of a big farm was taken for hung, again and again](resting-disks-make-others-hang.md)
+- [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
 - [Pushes and uploads took the disk that accepted jobs needed](room-of-accepted-jobs.md)
 - [A push or a job was refused for room that the farm could have made](room-that-never-came.md)
 - [One stray object with an odd key stops all collection in an S3 store](s3-odd-key-stops-collection.md)

@@ -15,4 +15,4 @@
 **Cost.** If all of a node's first reads hang, it tries again after 10 s and not 5.
 
 **Attempts to break it.** An independent tester varied the farm and the store in the simulator. Of 154 blobs, one was read twice with 8 workers at 10 and at 2.5 calls a second, and with 32 workers at 20. With 48 workers at 10, 48 were, and the frame took four times the least.
-With 32 workers at 5 calls a second, [the frame never started](retries-swamp-a-tiny-store.md), which is open.
+With 32 workers at 5 calls a second, [the frame never started](retries-swamp-a-tiny-store.md).

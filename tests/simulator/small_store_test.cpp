@@ -53,6 +53,18 @@ TEST_F(SmallStore, EmptyWorkersDoNotRepeatTheReadsThatItIsStillServing) {
   EXPECT_LT(seconds(bucket_.longest_wait), 10);
 }
 
+TEST_F(SmallStore, EmptyWorkersRetriesDoNotSwampOneThatIsHalfAsFast) {
+  const ToyScene scene = bake_crates("crates", 400, 2 * kKilobyte);
+  bucket_.service_time = {};
+  ASSERT_TRUE(finishes(order(scene), 60s));
+  for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) farm_.lose(*machine);
+  run_for(10s);
+  for (uint32_t i = 0; i < kWorkers; ++i) farm_.start(farm_.add(Machine::Role::kWorker));
+  run_for(2s);
+  bucket_.service_time = 2 * kServiceTime;
+  EXPECT_TRUE(finishes(order(scene), 4 * bucket_.service_time * scene.blobs.all().size()));
+}
+
 // Every read takes over a second, however many are under way.
 struct DistantStore : ObjectStore {
   explicit DistantStore(Runtime& clock) : runtime(clock) {}

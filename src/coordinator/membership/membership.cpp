@@ -128,7 +128,7 @@ void Membership::review() {
   last_review_ = context_.runtime.now();
   detector_.review();
   if (last_review_ >= next_upkeep_) {
-    next_upkeep_ = last_review_ + kUpkeepPeriod;
+    next_upkeep_ = last_review_ + kUpkeepPeriod / kLeaderTick * leader_tick(up_.size());
     review_speeds();
     review_chores();
   }

@@ -19,7 +19,8 @@ void StoreProbe::review() {
                             !context_.claim.is_lost();
   const bool is_urgent = is_arriving_ || has_failed_ || is_contested;
   const Instant now = context_.runtime.now();
-  if (last_review_ && now - *last_review_ < (is_urgent ? kCostlyPeriod : kRepairDelay)) return;
+  const Duration period = context_.store.link().patience(is_urgent ? kCostlyPeriod : kRepairDelay);
+  if (last_review_ && now - *last_review_ < period) return;
   last_review_ = now;
   has_failed_ = false;
   context_.claim.confirm([this](bool is_held) {

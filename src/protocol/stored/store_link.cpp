@@ -78,7 +78,7 @@ void StoreLink::probe_soon(const StoreKeys& keys) {
     is_probing_ = false;
     if (!probing_.why.empty()) probe_soon(keys);
   };
-  runtime_.after(kBlip / 3, [this, key = keys.probe(), hear] {
+  runtime_.after(patience(kBlip / 3), [this, key = keys.probe(), hear] {
     submit(key, {&probing_, std::bind_front(&ObjectStore::get, store_, key, std::nullopt), hear});
   });
 }
@@ -113,7 +113,8 @@ void StoreLink::submit(const std::string& key, Call call) {
       call.trouble == &reading_ ? std::max(marker_seen_, object_seen_) : marker_seen_;
   if (marker.empty() || runtime_.now() - seen < kMarkerLifetime) return start(std::move(call));
   awaiting_the_marker_.push_back(std::move(call));
-  if (awaiting_the_marker_.size() > 1 && runtime_.now() - marker_asked_for_ < kBlip) return;
+  if (awaiting_the_marker_.size() > 1 && runtime_.now() - marker_asked_for_ < patience(kBlip))
+    return;
   marker_asked_for_ = runtime_.now();
   const auto go_on = [this, marker, asked = store_](Answer answer) {
     if (asked != store_) answer = {Status::kUnavailable, "the farm has just moved its store"};
@@ -157,7 +158,11 @@ void StoreLink::start(Call call) {
   });
 }
 
-Duration StoreLink::prompt_time() const { return 1s + std::min(quickest_, kMostLatency); }
+Duration StoreLink::prompt_time() const {
+  return std::max<Duration>(1s, std::min(quickest_, kMostLatency) * 3 / 2);
+}
+
+Duration StoreLink::patience(Duration least) const { return std::max(least, 3 * quickest_); }
 
 void StoreLink::note(Trouble& trouble, const std::string& why) {
   if (!why.empty() && (trouble.why.empty() || last_progress_ - trouble.last > kTroubleLifetime)) {

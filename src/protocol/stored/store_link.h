@@ -35,6 +35,9 @@ class StoreLink final : public ObjectStore {
   // A call that takes longer shows that the store has a queue. That is a second more than the
   // quickest call has lately taken, since a store may be slow only because it is far away.
   Duration prompt_time() const;
+  // How long to wait before asking again what has not been answered: at least `least`, and longer
+  // while the store's answers are slow, since more calls would only lengthen its queue.
+  Duration patience(Duration least) const;
 
   void note_damage(const std::string& key);
   // What has been going wrong for a few seconds, for people, or an empty string.

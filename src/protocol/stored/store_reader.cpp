@@ -107,7 +107,7 @@ void StoreReader::attempt(const Shared& call) {
       return finish(call,
                     error_response(fmt::format("blob {} has {} bytes", blob.id.hex(), blob.bytes)));
     offset = request.read_blob().offset();
-    bytes = min(kBlobChunkBytes, blob.bytes - offset);
+    bytes = bytes_in(request.read_blob());
   }
   if (offset > blob.bytes || bytes > min(kBlobChunkBytes, blob.bytes - offset))
     return finish(call, error_response(fmt::format("blob {} has no such range", blob.id.hex())));

@@ -82,13 +82,13 @@ void StoreTrial::review() {
   // A store that is only overloaded must not be given yet more calls.
   if ((puts_under_way_ == 0 || now - last_put_ < kCallTimeout) && watched_.trouble().empty())
     last_untroubled_ = now;
-  is_in_doubt_ |= now - last_untroubled_ >= kLate;
+  is_in_doubt_ |= now - last_untroubled_ >= watched_.patience(kLate);
   Duration period = role_ == Role::kWorker ? kWorkersPeriod : kCoordinatorsPeriod;
   if (is_in_doubt_ || trials_) period = {};
   if (now - last_read_ < period) return;
   if (trials_ && trials_->last_failure < last_trial_)
     period = role_ == Role::kWorker ? kWorkersPeriod : kLate;
-  if (now - last_trial_ < period) return;
+  if (now - last_trial_ < watched_.patience(link_.patience(period))) return;
   last_trial_ = now;
   if (!trials_) trials_ = {now};
   read(is_in_doubt_);

@@ -6,6 +6,8 @@
 namespace ferry {
 namespace {
 
+constexpr uint64_t kSmallChunksInAChunk = 8;
+
 struct Download : std::enable_shared_from_this<Download> {
   Download(Endpoint& via, pb::BlobRef wanted) : endpoint(via), blob(std::move(wanted)) {}
 
@@ -28,11 +30,12 @@ struct Download : std::enable_shared_from_this<Download> {
   }
 
   void request_more() {
-    const uint64_t chunks = max<uint64_t>(1, divide_up(blob.bytes(), kBlobChunkBytes));
+    const uint64_t chunks = max<uint64_t>(1, divide_up(blob.bytes(), chunk_bytes));
     for (; requested < min(chunks, taken + window); ++requested) {
       pb::Request request;
       *request.mutable_read_blob()->mutable_blob() = blob;
-      request.mutable_read_blob()->set_offset(requested * kBlobChunkBytes);
+      request.mutable_read_blob()->set_offset(requested * chunk_bytes);
+      if (route.is_in_small_chunks) request.mutable_read_blob()->set_most_bytes(chunk_bytes);
       request.mutable_read_blob()->set_depth(route.depth);
       const auto hear = [self = shared_from_this(), asked = next_source,
                          chunk = requested](pb::Response response) {
@@ -49,8 +52,8 @@ struct Download : std::enable_shared_from_this<Download> {
     auto entry = arrived.extract(taken);
     if (!entry) return;
     pb::Response& response = entry.mapped();
-    const uint64_t offset = taken * kBlobChunkBytes;
-    const uint64_t end = min(offset + kBlobChunkBytes, blob.bytes());
+    const uint64_t offset = taken * chunk_bytes;
+    const uint64_t end = min(offset + chunk_bytes, blob.bytes());
     if (!response.error().empty()) return try_next_source(response.error());
     if (response.data().size() != end - offset)
       return try_next_source("a chunk has the wrong size");
@@ -70,6 +73,7 @@ struct Download : std::enable_shared_from_this<Download> {
   ChunkSink sink;
   TransferDone done;
   uint64_t window = 1;
+  uint64_t chunk_bytes = kBlobChunkBytes;
   size_t next_source = 0;
   // These count chunks from the present source: those asked for, and those that the sink is done
   // with.
@@ -102,6 +106,10 @@ void stream_blob(Endpoint& endpoint, const pb::BlobRef& blob, BlobRoute route, C
   const auto download = std::make_shared<Download>(endpoint, blob);
   download->route = std::move(route);
   download->window = window;
+  if (download->route.is_in_small_chunks) {
+    download->chunk_bytes /= kSmallChunksInAChunk;
+    download->window *= kSmallChunksInAChunk / 2;
+  }
   download->sink = std::move(sink);
   download->done = std::move(done);
   download->try_next_source(fmt::format("no worker that is up has blob {}", blob.id()));

@@ -20,6 +20,9 @@ struct BlobRoute {
   uint32_t depth = 0;  // As in pb::ReadBlob.
   // A source for which this is false when its turn comes is passed over.
   std::function<bool(const Address&)> is_up = [](const Address&) { return true; };
+  // Each worker of a tree passes a chunk on only when it has all of it. So a blob that a whole farm
+  // waits for goes in small chunks, of which several are under way.
+  bool is_in_small_chunks = false;
 };
 
 // Streams a blob from the first source that gives all of it. Each source starts from zero.
@@ -39,6 +42,13 @@ void download_blob(Endpoint& endpoint, const pb::BlobRef& blob, std::vector<Addr
 // Succeeds once the worker has checked and synced the blob.
 void upload_blob(Endpoint& endpoint, const Address& to, const pb::BlobRef& name,
                  const std::shared_ptr<const Bytes>& blob, const TransferDone& done);
+
+// How many bytes the read asks for.
+inline uint64_t bytes_in(const pb::ReadBlob& read) {
+  const uint64_t most = read.most_bytes() > 0 ? read.most_bytes() : kBlobChunkBytes;
+  const uint64_t size = read.blob().bytes();
+  return std::min({most, kBlobChunkBytes, size - min(size, read.offset())});
+}
 
 // How many bytes the range asks for, of a blob of this size.
 inline uint64_t bytes_in(const pb::ReadRange& range, uint64_t size) {

@@ -268,7 +268,7 @@ bool JobLoader::fetch_blobs(Job& job) {
         review();
       });
     };
-    fetcher_.load(blob, take, holders);
+    fetcher_.load(blob, take, holders, is_the_cache);
   }
   return has_all;
 }

@@ -35,13 +35,14 @@ BlobFetcher::Blob BlobFetcher::in_memory(const BlobId& id) const {
   return found == loaded_.end() ? nullptr : found->second.lock();
 }
 
-void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done, const Sources& holders) {
+void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done, const Sources& holders,
+                       bool do_all_wait) {
   const BlobId id = blob_id(blob);
   if (const Blob bytes = in_memory(id))
     return context_.runtime.after({}, [done, bytes] { done({bytes}); });
   const auto [arrival, is_new] = arrivals_.try_emplace(id, Arrival{std::make_shared<Bytes>()});
   if (!is_new) {
-    arrival->second.followers.emplace_back([=, this] { load(blob, done, holders); });
+    arrival->second.followers.emplace_back([=, this] { load(blob, done, holders, do_all_wait); });
     return;
   }
 
@@ -63,8 +64,9 @@ void BlobFetcher::load(const pb::BlobRef& blob, const Loaded& done, const Source
           finish(result.error);
         });
   }
-  const auto download = [this, blob, id, finish](BlobRoute route) {
+  const auto download = [this, blob, id, finish, do_all_wait](BlobRoute route) {
     arrivals_.at(id).depth = route.depth;
+    route.is_in_small_chunks = do_all_wait && route.depth > 0;
     download_into(
         context_.endpoint, blob, std::move(route), *arrivals_.at(id).received,
         [this] { answer_readers(); }, finish);
@@ -235,13 +237,13 @@ bool BlobFetcher::answer(Reader& reader) {
     return true;
   }
   if (!bytes && arrival->second.received) bytes = *arrival->second.received;
-  if (!bytes || read.offset() >= bytes->size() ||
+  const uint64_t size = bytes_in(read);
+  if (!bytes || size == 0 || read.offset() + size > bytes->size() ||
       context_.endpoint.transport().backlog() > context_.budget.sending) {
     return false;
   }
   pb::Response response;
-  response.set_data(bytes->data() + read.offset(),
-                    min<uint64_t>(kBlobChunkBytes, bytes->size() - read.offset()));
+  response.set_data(bytes->data() + read.offset(), size);
   reader.respond(std::move(response));
   return true;
 }

@@ -29,8 +29,10 @@ class BlobFetcher {
   // Loads a blob from memory, this disk or a peer, and checks it against its id. Peers can fetch it
   // from here for as long as the caller keeps it. `done` is called asynchronously. Without
   // `holders`, the leader is asked for them. Holders that the caller names are assumed to be busy,
-  // so they are asked for a referral even if the blob is small.
-  void load(const pb::BlobRef& blob, const Loaded& done, const Sources& holders = {});
+  // so they are asked for a referral even if the blob is small. If `do_all_wait`, the whole farm
+  // is idle until it has the blob, which then goes down its tree in small chunks.
+  void load(const pb::BlobRef& blob, const Loaded& done, const Sources& holders = {},
+            bool do_all_wait = false);
   // Peers can also fetch the blobs that `find` finds in memory, such as those of replicas.
   void also_serve(std::function<std::optional<ByteView>(const BlobId&)> find) {
     find_elsewhere_ = std::move(find);

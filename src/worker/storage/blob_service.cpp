@@ -13,7 +13,7 @@ std::span<uint8_t> writable(std::string& text) {
 }
 
 uint64_t memory_for(const pb::Request& request) {
-  if (request.has_read_blob()) return min(kBlobChunkBytes, request.read_blob().blob().bytes());
+  if (request.has_read_blob()) return bytes_in(request.read_blob());
   if (request.has_read_range()) return request.read_range().bytes();
   return request.write_blob().data().size();
 }
@@ -26,9 +26,10 @@ std::string read_chunk(BlobStore& blobs, const pb::ReadBlob& request) {
   const uint64_t size = request.blob().bytes();
   if (const uint64_t real = blobs.find_size(id).value_or(size); real != size)
     throw BadInput("{} has {} bytes, and not {}", blobs.name_of(id), real, size);
-  if (size <= kBlobChunkBytes) return std::string(text_of(blobs.read(id)));
-  if (request.offset() + kBlobChunkBytes >= size) blobs.scrub_again(id);
-  std::string data(min(kBlobChunkBytes, size - min(size, request.offset())), '\0');
+  const uint64_t bytes = bytes_in(request);
+  if (bytes == size) return std::string(text_of(blobs.read(id)));
+  if (request.offset() + bytes >= size) blobs.scrub_again(id);
+  std::string data(bytes, '\0');
   blobs.read_part(id, request.offset(), writable(data));
   return data;
 }

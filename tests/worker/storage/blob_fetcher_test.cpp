@@ -16,12 +16,13 @@ class BlobFetcherTest : public ::testing::Test {
     farm_.run_for(1s);
   }
 
-  void load(WorkerNumber worker) {
-    farm_[worker].storage.fetcher().load(blob_, [this](const Result<BlobFetcher::Blob>& result) {
+  void load(WorkerNumber worker, bool do_all_wait = false) {
+    const auto check = [this](const Result<BlobFetcher::Blob>& result) {
       ASSERT_TRUE(result.value) << result.error;
       EXPECT_TRUE(**result.value == bytes_);
       loaded_.push_back(*result.value);
-    });
+    };
+    farm_[worker].storage.fetcher().load(blob_, check, {}, do_all_wait);
   }
 
   void store(WorkerNumber worker) {
@@ -49,6 +50,13 @@ TEST_F(BlobFetcherTest, ACrowdCostsTheHolderTwoCopiesAndFillsNoDisk) {
   ASSERT_TRUE(farm_.run_until([&] { return loaded_.size() == kWorkers - 1; }));
   expect_each_copy_sent_once_and_by_nobody_thrice();
   EXPECT_EQ(farm_.count_copies(blob_id(blob_)), 1);
+}
+
+TEST_F(BlobFetcherTest, SmallChunksComeFromADiskAndFromPeersThatFetchWholeOnes) {
+  for (WorkerNumber worker = 1; worker < kWorkers; ++worker) load(worker, worker % 3 != 0);
+  ASSERT_TRUE(farm_.run_until([&] { return loaded_.size() == kWorkers - 1; }));
+  expect_each_copy_sent_once_and_by_nobody_thrice();
+  EXPECT_GT(farm_[0].calls[pb::Request::kReadBlob], 16);
 }
 
 TEST_F(BlobFetcherTest, ABlobThatIsWantedOnDiskAndInMemoryIsFetchedOnce) {
