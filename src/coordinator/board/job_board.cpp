@@ -17,7 +17,7 @@ constexpr int64_t kTracedTilesPerTick = 32'000;
 constexpr int64_t kUntracedTilesPerTick = 16'000;
 // A traced job has a plan for every worker, and hears from each, which costs as much as this.
 constexpr int64_t kTilesForAWorker = 8;
-// About twenty times what it takes to review a job that waits.
+// Many times what it takes to review a job that waits.
 constexpr Duration kSpacingForAnOpenJob = 50us;
 
 }  // namespace

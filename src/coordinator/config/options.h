@@ -39,8 +39,8 @@ struct CoordinatorOptions {
   std::shared_ptr<Outputs> outputs;
   // The width of a pilot picture. Only the simulator changes it, since its frames are tiny.
   uint32_t pilot_width = 240;
-  // Gives a pilot to every frame that is wider than one. It is off because it slows small frames,
-  // and is for the simulator. See journal/job-stages.md.
+  // Gives a pilot to every frame that is wider than one, and has every other frame start beside it.
+  // It is off because it slows small frames, and is for the simulator. See journal/job-stages.md.
   bool pilots_small_frames = false;
   // On a farm with tokens: is given the digests of some that are revoked, and returns those of all
   // that this coordinator knows to be.

@@ -32,8 +32,8 @@ class StoreLink final : public ObjectStore {
   void list(std::string prefix, std::string after, Done done) override;
   void remove(std::string key, Done done) override;
 
-  // A call that takes longer shows that the store has a queue. That is a second more than the
-  // quickest call has lately taken, since a store may be slow only because it is far away.
+  // A call that takes longer shows that the store has a queue. That is a second, or more if even
+  // the quickest calls have lately been slow, since the store may only be far away.
   Duration prompt_time() const;
   // How long to wait before asking again what has not been answered: at least `least`, and longer
   // while the store's answers are slow, since more calls would only lengthen its queue.

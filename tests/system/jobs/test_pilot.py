@@ -75,6 +75,18 @@ class Pictures(FarmTest):
         self.assertEqual(self.fetch_pilot(stats["job"]).frame, (320, 180))
         self.assert_same_image("pilot.exr", "reference.exr")
 
+    def test_both_are_exact_when_the_view_is_warm_and_a_worker_dies_at_the_start(self):
+        self.start_with_harbor(3)
+        frame = ("--resolution", "480x120", "--spp", 32, "--bounces", 1)
+        self.ferry("submit", "harbor", *frame, "--seed", 1)
+        job = self.detach("harbor", *frame, "--seed", 2)
+        self.assert_is_a_render(self.fetch_pilot(job), "--bounces", 1, "--seed", 2)
+        self.ferry("wait", job)
+        job = self.detach("harbor", *frame)
+        self.farm.kill(self.farm.processes("worker")[0])
+        self.ferry("wait", job, "-o", "again.exr")
+        self.assert_same_image("again.exr", self.reference("baked", *frame))
+
     def test_it_outlasts_the_leader_and_is_refused_for_now_without_its_keeper(self):
         self.start_with_harbor(2)
         job = ferry.Farm(self.farm.file, program=FERRY).job(self.detach("harbor", *HUGE))
