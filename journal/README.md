@@ -204,6 +204,7 @@ the commits that it cites.
 | [stage-effort](stage-effort.md) | What do a stage's depths for each lobe, and its samples, mean to a renderer with one limit and one count? | The least numbers that give every path and as many rays as the stage asks for. | Five glass cubes showed 0.13 of the sky, and should show 0.95 |
 | [stage-units](stage-units.md) | How is a stage divided, so that an edit need not read all of it? | Into payloads and runs of siblings, each with its findings and a key. | A light's edit changes 1 key of 703 |
 | [streaming-bake](streaming-bake.md) | How is a scene larger than memory baked? | Cells are divided on disk, and each task waits for its memory. | 40 M triangles in 82 MB |
+| [studio-usd](studio-usd.md) | How do a studio's resolver and file formats load, and what then keeps a memo true? | The translator runs in the studio's Python, and every name is resolved again at each push. | 10 kinds of name are each republished in a test |
 | [switches-and-idle-controls](switches-and-idle-controls.md) | When is a control only a measure of effort, or without effect? | That depends on its value and on what the whole stage has, and `--allow` takes its name. | - |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |

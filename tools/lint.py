@@ -18,7 +18,7 @@ from check_units import borrowed_locals
 TOOLS = pathlib.Path(__file__).resolve().parent
 WHEELS = pathlib.Path(os.environ.get("FERRY_WHEELS", TOOLS.parent / "build/wheels")).resolve()
 MAX_LINES = 600
-CODE_FOLDERS = ("src", "tests", "bench", "tools", "deploy", "python", "examples")
+CODE_FOLDERS = ("src", "tests", "bench", "tools", "deploy", "python", "examples", "hosts")
 JOBS = int(os.environ.get("FERRY_JOBS", len(os.sched_getaffinity(0))))
 
 # glibc picks these by CPU, and changes them between versions, so their last bits vary.

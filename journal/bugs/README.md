@@ -331,6 +331,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [What Ferry does not read of a .mtlx file passes in silence](materialx-unread-parts-pass.md)
 - [A volume's material in a .mtlx file is lost](materialx-volume-material-lost.md)
 - [A memo kept the name that an image's first user gave it](memo-keeps-first-label.md)
+- [A push kept an asset that a newer file had come to hide](memo-misses-an-ancestors-search.md)
 - [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
 - [A TGA file that starts at its right was mirrored](mirrored-tga.md)
 - [A missing value clip made its mesh vanish](missing-value-clip.md)

@@ -1,4 +1,4 @@
-"""A real S3 server on this machine's loopback: SeaweedFS, which tools/install_s3_server.sh installs."""
+"""A real S3 server on this machine's loopback: SeaweedFS, which tools/install_conda.sh installs."""
 
 import contextlib
 import json
@@ -56,7 +56,7 @@ class S3Server:
     def for_test(cls, test, **options):
         """A running server in a FerryTest's folder, which ends with the test. Without SeaweedFS the test is skipped."""
         if not WEED.exists():
-            test.skipTest(f"{WEED} is absent; tools/install_s3_server.sh installs it")
+            test.skipTest(f"{WEED} is absent; `tools/install_conda.sh s3` installs it")
         server = cls(test.folder / "s3", **options)
         test.addCleanup(server.close)
         server.start()

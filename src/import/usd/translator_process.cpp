@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 
 #include "base/system/installation.h"
 
@@ -17,6 +18,14 @@ namespace usd {
 namespace {
 
 constexpr int kArchiveDescriptor = 3;
+
+// A studio's own Python keeps its environment (translator/studio/python.py). With -I, a studio's
+// PYTHONPATH cannot bring another version of the library into the wheel's.
+std::vector<std::string> python_command() {
+  const char* const chosen = std::getenv("FERRY_USD_PYTHON");
+  if (chosen != nullptr && *chosen != '\0') return {chosen};
+  return {wheel_environment("usd") / "bin/python", "-I"};
+}
 
 }  // namespace
 
@@ -36,17 +45,14 @@ nlohmann::json request_for(const std::filesystem::path& path, const ImportOption
 
 TranslatorProcess::TranslatorProcess(const nlohmann::json& request, std::string file)
     : file_(std::move(file)) {
-  const std::filesystem::path python = wheel_environment("usd") / "bin/python";
+  std::vector<std::string> command = python_command();
+  command.push_back(fmt::format("/proc/self/fd/{}", kArchiveDescriptor));
+  command.push_back(request.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
   File archive = create_file_in_memory("translator");
   archive.write_at(0, usd_translator_archive());
-  // With -I, a studio's PYTHONPATH cannot bring in another version of the library.
-  child_.emplace(
-      std::vector<std::string>{
-          python, "-I", fmt::format("/proc/self/fd/{}", kArchiveDescriptor),
-          request.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace)},
-      std::map<int, const File*>{{STDIN_FILENO, &answers_.first},
-                                 {STDOUT_FILENO, &*records_.second},
-                                 {kArchiveDescriptor, &archive}});
+  child_.emplace(std::move(command), std::map<int, const File*>{{STDIN_FILENO, &answers_.first},
+                                                                {STDOUT_FILENO, &*records_.second},
+                                                                {kArchiveDescriptor, &archive}});
   records_.second.reset();
 }
 

@@ -16,6 +16,9 @@ os.environ["USD_SHADE_MATERIAL_BINDING_API_CHECK"] = "allowMissingAPI"
 
 
 def main():
+    from studio.python import prepare
+
+    prepare()
     from sharing.processes import end_with_parent
 
     end_with_parent()

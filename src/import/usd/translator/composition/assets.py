@@ -4,10 +4,12 @@ import contextlib
 import math
 import os
 import re
+from collections.abc import Callable
 
 from pxr import Ar, Sdf, Usd
 
 from composition.changes import UDIM_MARK, is_searched_for, note_missing, note_tiles
+from studio.plugins import is_file
 
 FRAME_MARK = re.compile(r"\{(0\d)?frame}")  # MaterialX's, with its padding.
 FIRST_TILE = 1001
@@ -17,6 +19,8 @@ FLOAT_FORMATS = (b"v/1", b"PF", b"Pf", b"II", b"MM", b"#?")  # How EXR, PFM, TIF
 
 def locate(path):
     """A file, or a range of one: a .usdz stores what it holds without compression."""
+    if not is_file(path):
+        raise ValueError(f"the resolver gives {path}, but Ferry reads an image or a grid only from a file")
     package, inner = Ar.SplitPackageRelativePathInner(path)
     if not inner:
         return {"path": path}
@@ -113,10 +117,14 @@ def _tile_path(pattern: str, number: int) -> str:
 
 
 def _find_tiles(layer, pattern):
+    return resolve_tiles(lambda name: _resolve(layer, name), pattern)
+
+
+def resolve_tiles(resolve_name: Callable[[str], str], pattern: str) -> dict[int, str]:
     """By their numbers. USD's own search ends at tile 1100."""
 
     def resolve(numbers):
-        paths = {number: _resolve(layer, _tile_path(pattern, number)) for number in sorted(numbers)}
+        paths = {number: resolve_name(_tile_path(pattern, number)) for number in sorted(numbers)}
         return {number: path for number, path in paths.items() if path}
 
     tiles = resolve(range(FIRST_TILE, FIRST_TILE + 100))
@@ -129,5 +137,7 @@ def _find_tiles(layer, pattern):
 
 
 def _names_beside(path):
+    if not is_file(path):
+        return []
     package, inner = Ar.SplitPackageRelativePathInner(path)
     return Sdf.ZipFile.Open(package).GetFileNames() if inner else os.listdir(os.path.dirname(path))

@@ -16,6 +16,7 @@ from pxr import Ar, Sdf
 
 from findings import Findings
 from stream import StageError, Stream
+from studio.plugins import can_be_stamped, has_resolver, is_file
 
 TICK = 10_000_000  # In nanoseconds. A file's times may be so far behind the clock.
 COARSE_TICK = 2_000_000_000  # The same, where they are kept to whole seconds.
@@ -32,7 +33,7 @@ _searchers: set[str] = set()
 
 def require_unchanged(*paths: str) -> None:
     """Call it after reading. It covers the packages that hold the files, and the links and folders on the way to them."""
-    files = [Ar.SplitPackageRelativePathOuter(path)[0] for path in paths]
+    files = [Ar.SplitPackageRelativePathOuter(path)[0] for path in filter(is_file, paths)]
     steps = {(file, True): file for file in files} | {(step, False): file for file in files for step in _steps_to(file)}
     for (step, follows), file in steps.items():
         if _has_changed(step, follows):
@@ -70,7 +71,7 @@ def note_tiles(name: str, user: str) -> None:
 
 def is_searched_for(name: str) -> bool:
     """Whether the file that a name means may change though no layer does."""
-    return bool(name) and not name.startswith(("./", "../", "/"))
+    return bool(name) and (has_resolver() or not name.startswith(("./", "../", "/")))
 
 
 @functools.cache
@@ -83,6 +84,8 @@ def tiles_for(name: str, user: str) -> list[str]:
 def stamp_of(path: str) -> tuple[int, int, int, int] | None:
     """It is equal only for equal content, and starts with the size. A file that is so new that a further write might
     leave its times as they are has a stamp that never comes again. A missing file has none."""
+    if not can_be_stamped(path):
+        return 0, 0, 0, -BEGAN
     try:
         # NFS may answer `stat` from its cache for a minute after an edit, but asks its server at `open`.
         file = os.open(Ar.SplitPackageRelativePathOuter(path)[0], os.O_RDONLY | os.O_NONBLOCK)

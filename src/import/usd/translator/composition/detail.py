@@ -30,7 +30,8 @@ class Detail:
 
 
 def detail_of(context: Context, prim: Usd.Prim, outer: Detail) -> Detail:
-    detail, schemas = outer.inherited(), prim.GetAppliedSchemas()
+    # An older USD leaves a schema that it does not know out of the first list.
+    detail, schemas = outer.inherited(), (*prim.GetAppliedSchemas(), *prim.GetPrimTypeInfo().GetAppliedAPISchemas())
     if ROOT not in schemas and OVERRIDE not in schemas:
         return detail
     if any(one and one.ValueMightBeTimeVarying() for one in map(prim.GetAttribute, CHOICES)):

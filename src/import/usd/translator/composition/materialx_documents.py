@@ -14,6 +14,7 @@ from composition.changes import is_searched_for, note_missing, require_unchanged
 from composition.materialx_xml import parse_document
 from findings import Findings
 from stream import StageError, blaming
+from studio.python import CHOICE
 
 Element = Any  # One of MaterialX's. It is of use only while its document is held.
 
@@ -33,6 +34,8 @@ def materialx() -> Any:
     try:
         import MaterialX
     except ImportError as error:
+        if CHOICE:
+            raise StageError(f"it needs the module MaterialX, which {CHOICE} lacks (FERRY_USD_PYTHON)") from error
         raise StageError("the optional part 'usd' is from an earlier Ferry, and lacks MaterialX. Install it again") from error
     return MaterialX
 

@@ -7,6 +7,7 @@ from composition.clips import assets_of_clips, specs_with_clips
 from composition.materialx_documents import files_of_document, note_document
 from composition.materialx_layers import MaterialXLayers
 from findings import Findings
+from studio.plugins import has_resolver
 
 UNWALKED = Usd.TraverseInstanceProxies(~(Usd.PrimIsActive & ~Usd.PrimIsAbstract))
 
@@ -49,10 +50,12 @@ class Sources:
             findings.is_fickle = True
         if not (own := _own_nodes(root)):
             return
+        specs = prim.GetPrimStack()
         # An arc to </A/B> also follows those of </A>, which USD drops while they say nothing about B.
         if any(node.path.pathElementCount > 1 for node in own):
             expanded = prim.ComputeExpandedPrimIndex()  # Its nodes last only as long as it does.
             own += _own_nodes(expanded.rootNode)
+            specs += (spec for node in own for layer in node.parent.layerStack.layers if (spec := layer.GetPrimAtPath(node.GetIntroPath())))
         for node in own:
             if (stack := node.layerStack).identifier.rootLayer == self._root_layer:
                 findings.needs.add(str(node.path.StripAllVariantSelections()))
@@ -64,11 +67,11 @@ class Sources:
                 else:
                     note_document(self._materialx.file_of(layer), findings)
                 findings.searches.update((name, layer.realPath) for name in filter(is_searched_for, layer.subLayerPaths))
-        for spec in prim.GetPrimStack():
+        for spec in specs:
             arcs = (*spec.referenceList.GetAddedOrExplicitItems(), *spec.payloadList.GetAddedOrExplicitItems())
             for name in filter(is_searched_for, (arc.assetPath for arc in arcs)):
                 # An expression's value, and so the search for it, is known only to USD.
-                findings.is_fickle |= Sdf.VariableExpression.IsExpression(name) and not name.startswith(('`"./', '`"../', '`"/'))
+                findings.is_fickle |= Sdf.VariableExpression.IsExpression(name) and (has_resolver() or not name.startswith(('`"./', '`"../', '`"/')))
                 if not Sdf.Layer.IsAnonymousLayerIdentifier(name):
                     findings.searches.add((name, spec.layer.realPath))
 

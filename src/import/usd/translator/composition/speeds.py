@@ -55,7 +55,7 @@ def speeds_of(
 
 def _span_at(attribute: Usd.Attribute, frame: float) -> tuple[float, ...]:
     """The times of the sample that holds at the frame and of the next, if it has samples."""
-    span = attribute.GetBracketingTimeSamples(frame)
+    span = attribute.GetBracketingTimeSamples(frame) or ()
     return tuple(attribute.GetBracketingTimeSamples(frame + Usd.TimeCode.SafeStep()) if frame in span else span)
 
 

@@ -22,6 +22,7 @@ from composition.sources import Sources
 from composition.variants import VariantChoices
 from findings import Findings
 from stream import StageError, blaming
+from studio.plugins import bind_for_good
 
 # After one of these errors, some of the stage is missing. The others leave out only a faulty opinion.
 FATAL_ERRORS = {
@@ -97,6 +98,7 @@ class Stage:
         self.instances_in_use = set()  # The paths of those whose own properties are targets.
         with blaming("cannot be opened"):
             self.usd = Usd.Stage.Open(_absolute(request.file), Usd.Stage.LoadNone)
+        bind_for_good(self.usd.GetPathResolverContext())
         self._sources = Sources(self.usd, self._materialx, request.lists_units or bool(request.scratch))
         self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)
         self.check_files()

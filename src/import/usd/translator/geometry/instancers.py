@@ -110,7 +110,7 @@ class PointInstancer:
     def _samples_of(self, attribute):
         """By their times, those on either side of the frame."""
         frame = self._context.time.GetValue()
-        samples = {when: sample_like(attribute, frame, when) for when in attribute.GetBracketingTimeSamples(frame)}
+        samples = {when: sample_like(attribute, frame, when) for when in attribute.GetBracketingTimeSamples(frame) or ()}
         return {when: array for when, array in (samples or {frame: attribute.Get(frame)}).items() if array is not None}
 
     def _add_speeds(self, prim, pose):
@@ -132,7 +132,7 @@ class PointInstancer:
 
     def _samples_within(self, attribute, shutter):
         """Those that the shutter reaches, for the instances that the frame has."""
-        ends = [time for share in (0, 1) for time in attribute.GetBracketingTimeSamples(shutter.time_at(share))]
+        ends = [time for share in (0, 1) for time in attribute.GetBracketingTimeSamples(shutter.time_at(share)) or ()]
         times = attribute.GetTimeSamplesInInterval(Gf.Interval(min(ends), max(ends))) if ends else ()
         return {when: array for when in times if (array := sample_like(attribute, shutter.frame, when)) is not None}
 

@@ -18,6 +18,7 @@ from sharing.reader import UnitReader
 from sharing.scribe import Memo, Turn
 from sharing.units import Reach, Unit, units_under
 from shot.linking import Object
+from studio.plugins import can_fork
 from world import World
 
 # In prims. What a payload holds is not known until it is loaded, and posing a root of skeletons takes about as long.
@@ -35,7 +36,7 @@ def read_world(world: World) -> None:
 
 
 def _affordable_assistants(world: World) -> int:
-    return int(min(world.context.request.threads, world.context.stage.memory.spare() // LEAST_MEMORY - 1))
+    return int(min(world.context.request.threads if can_fork() else 1, world.context.stage.memory.spare() // LEAST_MEMORY - 1))
 
 
 def _stretches_of(units: list[Unit], memos: dict[str, Memo]) -> list[list[Unit]]:

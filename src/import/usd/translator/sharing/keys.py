@@ -7,6 +7,7 @@ from typing import NamedTuple
 import pxr
 from pxr import Ar, Sdf
 
+from composition.assets import resolve_tiles
 from composition.changes import stamp_of, tiles_for
 from composition.materialx_documents import studio_files
 from context import Context
@@ -14,6 +15,7 @@ from findings import Findings
 from sharing.opinions import Opinions, Place, metadata_of
 from sharing.units import Unit
 from stream import digest
+from studio import plugins
 
 # Only what varies depends on these, or only the shot does. So many shots can share the units of one set.
 OF_THE_SHOT = ("startTimeCode", "endTimeCode", "renderSettingsPrimPath", "documentation")
@@ -58,10 +60,19 @@ class UnitKeys:
             list(filter(None, opinions.values())),
             [(file, stamp_of(file)) for file in sorted(findings.files)],
             [self._resolve(*search) for search in sorted(findings.searches)],
-            [tiles_for(*search) for search in sorted(findings.tile_sets)],
+            [self._tiles(*search) for search in sorted(findings.tile_sets)],
             findings.is_animated and (self._context.time.GetValue(), stage.GetStartTimeCode(), stage.GetEndTimeCode()),
         )
         return Key(value, {version: said or "" for version, said in opinions.items()})
+
+    def were_read_as_resolved(self, findings: Findings) -> bool:
+        """False if a resolver has changed its answer since the reading, as when an asset is published meanwhile.
+        A key made now would then name the new version, for the records of the old one."""
+        if not plugins.has_resolver():
+            return True
+        found = {self._resolve(*search)[0] for search in findings.searches}
+        found.update(tile for search in findings.tile_sets for tile in self._tiles(*search))
+        return found <= findings.files
 
     def took_long(self, key: Key, earlier: Key) -> bool:
         """Whether making a key again meant looking at a large layer."""
@@ -74,7 +85,7 @@ class UnitKeys:
         wheels = sorted(path.name for path in pathlib.Path(pxr.__path__[0]).parent.glob("*.dist-info"))
         relocates = [repr(layer.relocates) for layer in stage.GetLayerStack() if layer.HasRelocates()]
         library = [(file, stamp_of(file)) for file in studio_files()]
-        return digest(self._context.request.variants, self._settings, metadata_of(stage.GetRootLayer(), OF_THE_SHOT), relocates, wheels, library)
+        return digest(self._context.request.variants, self._settings, metadata_of(stage.GetRootLayer(), OF_THE_SHOT), relocates, wheels, library, plugins.identity())
 
     @functools.cached_property
     def _layers(self) -> list[Opinions]:
@@ -82,14 +93,20 @@ class UnitKeys:
         layers = stage.usd.GetLayerStack(includeSessionLayers=False)
         return [Opinions(stage.usd, layer, stage.files_of(layer), self._context.request.scratch or None) for layer in layers]
 
+    def _tiles(self, pattern: str, user: str) -> list[str]:
+        if not plugins.has_resolver():
+            return tiles_for(pattern, user)
+        return list(resolve_tiles(lambda name: self._resolve(name, user)[0], pattern).values())
+
     def _resolve(self, name: str, user: str) -> list[str]:
         """As USD does it for the stage, and as the translator does it for itself."""
         if (name, user) not in self._resolved:
             resolver = Ar.GetResolver()
             found = self._resolved[name, user] = []
+            asset = Sdf.Layer.SplitIdentifier(name)[0]
             for where in (self._context.stage.usd.GetPathResolverContext(), Ar.ResolverContext()):
                 with Ar.ResolverContextBinder(where):
-                    found.append(resolver.Resolve(resolver.CreateIdentifier(name, Ar.ResolvedPath(user))).GetPathString())
+                    found.append(resolver.Resolve(resolver.CreateIdentifier(asset, Ar.ResolvedPath(user))).GetPathString())
         return self._resolved[name, user]
 
 

@@ -143,7 +143,7 @@ class Scribe:
         finally:
             turns, size = self._units.pop(), self._sizes.pop()
         # What a hidden prim will show is found by other means than the walk's, which note no needs.
-        if size > self._most or findings.is_fickle or findings.hidden:
+        if size > self._most or findings.is_fickle or findings.hidden or not self._keys.were_read_as_resolved(findings):
             return
         bundles = sorted((*self._bundles[shared], shared) for shared in findings.shared if shared in self._bundles)
         if any(where is None for _, where, _ in bundles):
