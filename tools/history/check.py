@@ -7,6 +7,7 @@ import pathlib
 import sys
 import tempfile
 
+from delivery_rules import written_sequences
 from evidence import needs, verdict
 from history import History
 from record import REFUSED, read_record
@@ -69,9 +70,12 @@ def coverage(history):
         counts["commands in Python"] += "by_python" in call
         counts["statuses with lost tiles"] += bool(status.get("lost_tiles"))
         counts["looks at expired jobs"] += history.finds_expired(call)
+    counts["written sequences"] = len(written_sequences(history))
+    counts["written files"] = sum(len(look["files"]) for look in history.of_kind("files"))
     for call in history.images():
         spp = history.order(call)["spp"]
         counts["images"] += 1
+        counts["with a light cache"] += "ferry:light_cache" in call["image"].get("attributes", {})
         counts["denoised by workers"] += bool(call.get("blocks_by_workers"))
         counts["partial tiles"] += sum(0 < (n or 0) < spp for n, _ in call["image"]["tiles"])
     return counts

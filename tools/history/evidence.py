@@ -1,6 +1,7 @@
 """What a record must hold before each rule can fail on it. A rule with nothing to look at has not
 been kept; it has not been judged."""
 
+from delivery_rules import statuses_without_outputs, updates
 from denoising import denoised_images
 from record import REFUSED
 from rules import NO_ROOM, described_images, hang_listings, last_sendings, listings_without_loss
@@ -18,6 +19,7 @@ def needs(history):
     jobs = {"an acknowledged job": bool(history.acknowledgements)}
     # Only a trial, which runs the farm itself, can look at its processes and disks.
     is_audited = bool(history.of_kind("census"))
+    reports = {"a written sequence": any("report" in call for call in calls)}
     return {
         "jobs_survive": jobs,
         "jobs_complete": jobs,
@@ -104,6 +106,14 @@ def needs(history):
         "keys_stay_secret": {"a store with keys": bool(history.of_kind("search for keys"))},
         "room_is_made": {"a backlog or old tries": bool(history.of_kind("squeeze"))},
         "moves_complete": {"a move of the store": bool(history.of_kind("move"))},
+        "sequences_end": reports,
+        "written_counts_are_true": reports,
+        "written_files_are_exact": {"a written file": any(look["files"] for look in history.of_kind("files"))},
+        "unchanged_frames_are_spared": {"a repeated sequence": any_of(updates(history))},
+        "absent_outputs_pause": {
+            "a sequence without its outputs": any(statuses_without_outputs(history, period) for period in history.of_kind("no outputs"))
+        },
+        "sequences_keep_their_share": reports,
     }
 
 

@@ -48,6 +48,7 @@ OTHER_BUILD = "needs --other-ferry"
 THREE_COPIES = "needs --copies 3"
 STORE = "needs --store"
 FOLDER = "needs --store folder"
+OUTPUTS = "needs --clients outputs"
 NO_STORE = "counts on the workers having the only copies"
 
 

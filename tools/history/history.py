@@ -190,6 +190,8 @@ class History:
                 yield job, "cancelled", None, None
 
     def wanted_references(self):
+        for call in self.sequences:
+            yield from call.get("orders", [])
         for call in self.images():
             order = self.order(call)
             yield order

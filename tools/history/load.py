@@ -12,7 +12,7 @@ from menagerie import LIGHTINGS, PRODUCTION_VIEWS, VIEWS
 from record import BAD_INPUT, REFUSED
 from studio import UNKNOWN
 from workload import GROVE, LATE_HARBORS, MAIN_SCENE, PASSING_HARBORS, PROPS, SCENES, SHOTS, YARDS
-from workload import LATE_QUARRY, MENAGERIE, PRODUCTION, QUARRIES, choose_order, order_of, thumbnail
+from workload import CACHED, LATE_QUARRY, MENAGERIE, PRODUCTION, QUARRIES, choose_order, order_of, thumbnail
 
 RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
 STALL_SECONDS = 120  # With no progress, after which the farm has hung.
@@ -26,7 +26,7 @@ def eventually(condition, seconds=STALL_SECONDS):
 
 def names_of(artists):
     """Everyone who calls, with that many who render and those with the other habits."""
-    return [f"artist-{number}" for number in range(artists + 20)] + ["auditor"]
+    return [f"artist-{number}" for number in range(artists + 24)] + ["auditor"]
 
 
 class Load:
@@ -59,6 +59,8 @@ class Load:
         others["denoise"] = self.denoise
         others["production"] = functools.partial(self.relight, PRODUCTION)
         others["stages"] = functools.partial(self.animate, ["printed", "blur", "empty"])
+        others["outputs"] = self.deliver
+        others["caches"] = self.train
         habits += [habit for name, habit in others.items() if name in self.studio.clients]
         with concurrent.futures.ThreadPoolExecutor(len(habits)) as pool:
             people = [pool.submit(self.live, *person) for person in enumerate(habits)]
@@ -162,6 +164,19 @@ class Load:
             key = f"sequence-{next(self.studio.serial)}"
             self.insist(lambda: self.studio.submit_sequence(artist, key, name, **how()))
             self.over.wait(dice.uniform(0, 8))
+
+    def deliver(self, artist, dice):
+        self.studio.deliverer.work(artist, dice, self.over, lambda: {"kill_after": 100} | self.manner(dice, 2))
+
+    def train(self, artist, dice):
+        """Renders a frame with a light cache. It may be superseded in its training, or refined once it is done."""
+        order = order_of(dice, MAIN_SCENE, dice.choice(sorted(CACHED)))
+        job = self.place(dice, artist, order)
+        if job and dice.random() < 0.2 and not self.over.wait(dice.uniform(0, 1)):
+            order = order_of(dice, MAIN_SCENE, order["shot"])
+            job = self.place(dice, artist, order, supersedes=job)
+        if job and self.see_through(job, dice) and dice.random() < 0.4:
+            self.see_through(self.place(dice, artist, order | {"spp": 16}, refines=job), dice)
 
     def endure(self, _, dice):
         """Waits for other people's frames, with no limit to its patience."""
@@ -383,6 +398,8 @@ def settle(studio):
             elif stalled > STALL_SECONDS:
                 break
             time.sleep(0.5)
+    if studio.deliverer:
+        await_sequences(studio.deliverer)
     for send, scene in zip((studio.push, studio.generate), LATE_HARBORS):
         eventually(lambda: send(scene, patience=30, sure=True)["exit"] != REFUSED)
     if "readers" in studio.clients:
@@ -391,6 +408,14 @@ def settle(studio):
         eventually(lambda: REFUSED not in [c["exit"] for c in studio.push_together(LATE_QUARRY, team)])
     if not await_repair(studio):
         studio.record.add("unrepaired")
+
+
+def await_sequences(deliverer):
+    best, last_progress = 0, time.monotonic()
+    while deliverer.unended() and time.monotonic() - last_progress < STALL_SECONDS:
+        if (written := deliverer.settle()) > best:
+            best, last_progress = written, time.monotonic()
+        time.sleep(0.5)
 
 
 def rescue(studio, keys):

@@ -164,8 +164,8 @@ class Nemesis:
         if not self.losses:
             return
         self.await_copies()
-        if self.short_of_copies(self.studio.scenes.copy(), self.present("worker")):
-            self.record.add("unrepaired")
+        if short := self.short_of_copies(self.studio.scenes.copy(), self.present("worker")):
+            self.record.add("unrepaired", short=short)
 
     def audit(self):
         """Once the farm has healed: is every node back, and every blob in two failure domains?"""

@@ -44,6 +44,7 @@ class Nodes(LocalFarm):
         size = ["--workers", options.workers, "--worker-memory", options.memory[0]]
         size += ["--replicas", options.replicas, *["--copies=3"] * (options.copies == 3)]
         size += ["--store", store.location] if store else []
+        size += ["--outputs", options.outputs] if options.outputs else []
         self.up(*size, *["--secure"] * options.secure, *["--cgroup"] * options.caps)
         self.all = self.record["processes"]
         self.stopped = set()

@@ -7,6 +7,7 @@ import pathlib
 import tempfile
 import time
 
+from deliveries import Deliverer, Outputs
 from load import Load, settle
 from record import RecordWriter
 from studio import Studio
@@ -37,7 +38,7 @@ def add_load_options(parser):
         "--clients",
         nargs="+",
         default=[],
-        choices="live readers python sequences patient relights menagerie denoise production stages".split(),
+        choices="live readers python sequences patient relights menagerie denoise production stages outputs caches".split(),
         help="other ways of using the farm to add",
     )
     parser.add_argument("--scale", type=int, default=1, help="of scenes, and of frames' sides")
@@ -52,6 +53,7 @@ def open_studio(options, urls, farm_files):
     with tempfile.TemporaryDirectory(prefix="ferry-history-") as scratch, record.file:
         materials = Materials(options.ferry, scratch, options.scale, options.grove)
         studio = Studio(record, materials, urls, options.keep_images, farm_files, options.clients)
+        studio.deliverer = Deliverer(studio, Outputs(pathlib.Path(options.outputs))) if options.outputs else None
         yield studio
         studio.close()
         record.add("end")
@@ -61,8 +63,11 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--farm", required=True, help="a farm.json, or URLs with commas between")
     parser.add_argument("--farm-files", help="for a farm with secrets: see README.md")
+    parser.add_argument("--outputs", help="the farm's folder of that name, for --clients outputs")
     add_load_options(parser)
     options = parser.parse_args()
+    if bool(options.outputs) != ("outputs" in options.clients):
+        parser.error("--outputs and --clients outputs need each other")
     if options.farm.startswith("http"):
         urls = options.farm.split(",")
     else:

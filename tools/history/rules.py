@@ -3,6 +3,7 @@
 import collections
 import math
 
+from delivery_rules import DELIVERY_RULES
 from denoising import denoised_layers_are_whole
 from load import scenes_short_of_copies
 from record import BAD_INPUT, REFUSED
@@ -174,7 +175,7 @@ def commands_end_cleanly(history, _):
     for call in history.calls:
         makes_image = call["verb"] in ("preview", "wait", "frame", "restored") or call.get("detach") is False
         must_print = call["verb"] == "status" or call.get("detach")
-        answers = {"job"} if call["verb"] in SUBMITS else {"status", "farm"}
+        answers = {"job"} if call["verb"] in SUBMITS else {"status", "farm", "report"}
         if call["ending"] == "hung":
             yield call, f"it hung for {call['end'] - call['start']:.0f} s"
         elif call["ending"] == "killed":
@@ -549,6 +550,7 @@ RULES = [
     departures_lose_nothing,
     denoised_layers_are_whole,
     *STORE_RULES,
+    *DELIVERY_RULES,
 ]
 
 

@@ -50,6 +50,7 @@ class Studio:
         self.scenes = set()  # Those acknowledged as held, and never removed.
         self.passing_scenes = set()  # Others, while they are needed.
         self.unwatched = set()  # Jobs that the artists must leave alone for now.
+        self.deliverer = None  # If the farm has outputs.
         self.may_push = True
         self.membership_lock = threading.Lock()  # One drain at a time.
         self.moments = collections.defaultdict(threading.Condition)
@@ -323,10 +324,12 @@ def read_answer(call):
         except ValueError:
             return call
         call["stdout"] = ""
-        if "job" in call:
+        if "about" in call:
+            call["report"] = answer["sequence"] | {name: answer[name] for name in ("state", "reason")}
+        elif "job" in call:
             call["status"] = {name: answer[name] for name in answer if name not in UNUSED_FIELDS}
             call["reused_rays"] = answer.get("counters", {}).get("reused_rays", 0)
         else:
-            jobs = [{name: job[name] for name in LISTED_FIELDS} for job in answer["jobs"]]
+            jobs = [{name: job[name] for name in LISTED_FIELDS} | {"of_sequence": job.get("of_sequence")} for job in answer["jobs"]]
             call["farm"] = answer | {"jobs": jobs}
     return call

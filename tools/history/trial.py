@@ -15,7 +15,7 @@ from archive import archive
 from backups import restore
 from check import check
 from faults import ALONE, BY_NAME, CLOCKS, FAULTS, IN_MEMORY, ISOLATED, MIRRORED, OTHER_BUILD, VOLUMES
-from faults import BRIEF, FOLDER, NO_STORE, ROOMY, STORE, THREE_COPIES, fault
+from faults import BRIEF, FOLDER, NO_STORE, OUTPUTS, ROOMY, STORE, THREE_COPIES, fault
 from load import Load, names_of, settle
 from mirror import can_mirror
 from nemesis import Nemesis
@@ -28,7 +28,7 @@ from stores import open_store
 UNSHARE = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
 fault(("worker",), ALONE, BY_NAME, NO_STORE)(archive)
-for module in ("etcd_faults", "machine_faults", "message_faults", "probes", "room_faults", "spot_faults", "store_faults"):
+for module in ("etcd_faults", "machine_faults", "message_faults", "output_faults", "probes", "room_faults", "spot_faults", "store_faults"):
     importlib.import_module(module)  # For the faults that it adds.
 
 
@@ -54,6 +54,7 @@ def obstacle(name, options):
         FOLDER: options.store == "folder",
         NO_STORE: not options.store,
         OTHER_BUILD: options.other_ferry,
+        OUTPUTS: options.outputs,
     }
     traits = FAULTS[name.split(":")[0]].traits
     return next((trait for trait in traits if not is_met.get(trait, True)), None)
@@ -99,6 +100,7 @@ def parse_options():
         parser.error(f"there is no fault named {unknown.pop()}")
     if options.caps and len(options.memory) > 1:
         parser.error("--caps needs workers of one size")
+    options.outputs = os.path.abspath(f"{options.out}/outputs") if "outputs" in options.clients else None
     return options
 
 

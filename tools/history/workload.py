@@ -72,9 +72,19 @@ RELIGHTS = {
 }
 STEPS = {f"step-{n}": (70, 40, f"--time {n}", ()) for n in range(1, len(PANS) + 1)}
 BLURS = {f"blur-{n}": (70, 40, f"--time {n} --shot {{folder}}/blur.json", ()) for n in range(1, len(PANS) + 1)}
+# Two lightings of one view with a light cache, a crop of one, and the other with `deep`. The paths are stated, so none is a draft.
+CACHED = {
+    "cached": (96, 64, "--shot {folder}/cached.json", (3, 8)),
+    "cached-crop": (96, 64, "--shot {folder}/cached.json --crop 9,5,70,41", (3, 8)),
+    "cached-relit": (96, 64, "--shot {folder}/cached-relit.json", (3, 8)),
+    "cached-deep": (96, 64, "--shot {folder}/cached-relit.json --light-cache deep", (3, 8)),
+}
+CACHED_PANS = {f"cached-pan-{n}": (70, 40, f"--shot {{folder}}/cached-pan.json --frames {n}", ()) for n in range(1, len(PANS) + 1)}
+SHOTS |= CACHED | CACHED_PANS
 SHOTS |= SPECKS | KEEPSAKES | RIBBONS | LOOKS | PANS | RELIGHTS | STEPS | BLURS
 # A sequence's shot file, with its scene and what each frame must equal. What `ferry shot` printed changes nothing.
 SEQUENCES = {"pan": (MAIN_SCENE, PANS), "printed": (WALK, STEPS), "empty": (WALK, STEPS), "blur": (WALK, BLURS)}
+SEQUENCES["cached-pan"] = (MAIN_SCENE, CACHED_PANS)
 MAIN_SHOTS = ["waterfront", "market", "street", "aerial", "own-sky"]
 
 LAYERS = {
@@ -91,6 +101,7 @@ PAN = {
     "seed": {"keys": {"1": 1, "6": 6}},
     "camera": {"fov": {"keys": {"1": 30, "6": 60}}},
 }
+CACHE = {"base": "market", "bounces": 4, "light_cache": "on", "light_cache_paths": 16384}
 
 
 def choose_order(dice, scene):
@@ -229,6 +240,9 @@ class Materials:
         for number in range(len(LOOKS)):
             write_look(self.folder, number)
         (self.folder / "pan.json").write_text(json.dumps(PAN))
+        relit = {"aovs": LAYERS["aovs"], "lights": LAYERS["lights"]}
+        for name, keys in {"cached": {}, "cached-relit": relit, "cached-pan": {"seed": PAN["seed"]}}.items():
+            (self.folder / f"{name}.json").write_text(json.dumps(CACHE | keys))
         for quarry in (*QUARRIES, LATE_QUARRY):
             write_quarry(self.folder, quarry)
         (self.folder / f"{MENAGERIE}.pbrt").write_text(menagerie_source())
