@@ -166,3 +166,17 @@ A reader who had written none of them compared every older test and checker that
 The other changes are renames, new signatures and added cases. `spec/` changed in a comment, and `bench/guards` did not change.
 
 **Chance.** 79 scripted tests, among them `Store`, `Stalls`, `StoreOutage`, `SmallStore`, `WorkUnderWay` and the floods, passed with `FERRY_SIMULATOR_TIMING` at 101, 102 and 103.
+
+## From 20354d84 to 386401b2
+
+Another reader who had written none of them compared these changes with their former text. No former test was run.
+
+| Check | Was the former wrong? | Is the new one as strict? |
+|---|---|---|
+| Seed 1229 of `MixedFaults` must run out of time | No. It showed [a real bug](bugs/crowded-tiny-farm-crawls.md) | **No.** Its seed, load and limit are the same, but that seed's jobs need no longer end. The run stops at the limit, so its repairs and its leftovers are not checked either, and any slowness at all passes. The other 319 seeds are as they were. The mark is honest, and must go with the bug |
+| The mark on `BusyDisks` | The bug was closed by luck, and its test then failed | It is the mark that 20354d84 had, with the same frame, faults and limit. It is **weaker** than the eight passing timings that stood in between: it stops at the first timing that fails, and has no upper bound on the waste. The new test without kills guards the part that was fixed, in one timing |
+| `CachedFarm`'s camera | It became so, since the former view no longer gets a cache | Yes. The faults and limits are the same, and all three tests still assert that paths end in the cache and that the farm's cache is the reference's |
+| The keys of `test_relighting` | It became so, since it must change every key of the schema | Every assertion is the same. It covers a little less of plain frames: once a seed has turned the cache on, its later edits are of cached frames, without the layer `caustics` |
+| Tests of the pilot's forecast | Their feature is gone | Yes. One was deleted with its code. Two now assert the opposite, that a busy farm buys nothing for its heat, at a far higher heat. `IgnoresHeatThatMakesNoSense` was rightly moved to an idle farm, where heat still acts |
+| The sightings of speculation and of a deadline | They required waste where no fault called for it | Yes. Speculation is now required beside a straggler, and a deadline in `WorkUnderWay` |
+| `HostedJobs` waits for its twin | It relied on a job's number | Slightly weaker. The fault meets a running job, which need no longer have made progress |

@@ -16,4 +16,4 @@ To refuse on any miss would let one worker with an old mount stop every nightly 
 
 **Cost.** A standby with the wrong mount stops backups, and so does one such worker on a farm with a lone coordinator. A leader with no standby waits for one for the first 2 s of its term.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester gave a former copy to the leader and up to three of four real workers, with the standby or the other workers dead or frozen, and to the standby alone. Each of those six backups exited 75, and named the nodes that missed it. With only two workers astray, the backup was in the true store.

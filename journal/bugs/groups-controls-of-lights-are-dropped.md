@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester put the two controls two levels up, on one of two instances and on a point instancer, as an integer and a token, and above a dome, a distant light and a mesh light. All ten stages were refused. RenderMan's and Karma's light groups, written as primvars of a group, are still passed over.

@@ -16,4 +16,4 @@ The leader also logged "worker X is drained" five times a second for a worker wi
 
 **Cost.** Stopping a whole farm takes 3 s if its store is down. A last worker waits out its notice if it has something that a full store cannot take. If the store stays down for longer than those 3 s, the workers still go.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester deleted every object of a folder store, and sent SIGTERM to three real workers: after an outage of 12 s, just after both coordinators had restarted, while the store came and went every 0.7 s, as each worker had just started, and beside a frozen newcomer. All 297 objects were back each time.

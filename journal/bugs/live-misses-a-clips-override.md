@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester saved clips in subfolders of two earlier search folders and removed one, and saved them beside the layer, for a reference, for an instance and for a template. The page followed each with the bits of a render.

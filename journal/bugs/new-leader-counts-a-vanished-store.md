@@ -14,4 +14,4 @@
 
 **Cost.** With a slow store, a new leader may begin repairs that its first answer makes needless.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester destroyed every real worker, and restarted both coordinators with the store renamed, emptied, replaced by a file, and replaced by another farm's. From its first answer on, `status` gave the image no copy, and the doctor exited 1.

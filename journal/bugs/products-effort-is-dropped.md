@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester put MoonRay's, Cycles', Karma's and RenderMan's numbers, clamps, time samples and a depth of volumes on one product and on two. Each reached the shot, and the larger won. A product's own integrator was read or refused by name.

@@ -16,4 +16,4 @@ Taking +y would roll the picture of a Z-up front view whose shot gives a new `po
 
 **Cost.** An old Z-up folder with such a front view and no sky keeps the defaults for +y that it had, until it is baked again or its shot gives `up_axis`.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester had 98a71f27 bake eight cameras, which looked up by 50 to 90 degrees, askew, rolled, toward +z and straight down. Fog, a new distant light, a new spot and a moved camera with an `up` gave that release's bits each time. Four moved cameras with no `up` differed, since their horizons are now kept level, as the changelog says.
