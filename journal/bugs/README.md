@@ -707,6 +707,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Damage that was found during a scrub did not have the disk verified again](damage-in-mid-scrub.md)
 - [A damaged page in the store could stop a job for good](damaged-page-beside-a-sound-one.md)
 - [One damaged ray could fail its job as too bright](damaged-ray-fails-job.md)
+- [A worker that found a damaged tile left its blobs to the slow patrol](damaged-tile-leaves-blobs-unread.md)
 - [A damaged ray could fail its job as a damaged scene](deep-errand-fails-job.md)
 - [A shot could ask for more bounces in hair and volumes than credit allows](deep-limits-unchecked.md)
 - [A stage was refused for the shutter of its default camera](default-cameras-shutter-is-refused.md)

@@ -333,7 +333,7 @@ bool BlobStore::has_untried_blobs() const {
 
 void BlobStore::scrub_all_again() {
   const std::lock_guard lock(mutex_);
-  for (const auto& entry : listed_) unread_.insert(entry.first);
+  distrust_all();
 }
 
 void BlobStore::scrub_again(const BlobId& id) {

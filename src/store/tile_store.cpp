@@ -303,6 +303,7 @@ void TileStore::get(const TileStateName& name, std::function<void(State)> done) 
           // again.
           if (!result.value && unreadable_.insert(entry.file).second) use(entry.file);
           drop(still, std::next(still));
+          ++losses_;
           // Damage comes in clusters, and only damage that is found gets repaired, so scrub at
           // once.
           scrub(kUrgentScrubGap);

@@ -58,6 +58,8 @@ class TileStore {
   // Whether it may have states that it cannot list.
   bool has_unreadable_files() const { return !unreadable_.empty(); }
   uint64_t write_failures() const { return write_failures_; }
+  // How many states it has found damaged or unreadable.
+  uint64_t losses() const { return losses_; }
 
  private:
   struct Entry {
@@ -116,6 +118,7 @@ class TileStore {
   uint64_t bytes_ = 0;
   uint64_t unsynced_bytes_ = 0;
   uint64_t write_failures_ = 0;
+  uint64_t losses_ = 0;
 };
 
 }  // namespace ferry

@@ -1,6 +1,7 @@
 #include "worker/status/disk_health.h"
 
 #include <algorithm>
+#include <utility>
 
 #include "store/byte_stream.h"
 
@@ -47,7 +48,10 @@ DiskHealth::DiskHealth(const WorkerContext& context, Disk& disk, TileStore& tile
       stored_when_measured_(context.blobs.bytes() + tiles.bytes()),
       next_probe_(context.runtime.now() + kProbePeriod),
       waits_(kWaitMemory / kSamplePeriod) {
-  lifetime_.every(context.runtime, 1s, [this] { measure(); });
+  lifetime_.every(context.runtime, 1s, [this] {
+    spread_distrust();
+    measure();
+  });
   lifetime_.every(context.runtime, kSamplePeriod, [this] { sample_wait(); });
 }
 
@@ -111,6 +115,14 @@ void DiskHealth::note_probe(bool failed) {
     tiles_.scrub(1ms);
   }
   probe_failed_ = failed;
+}
+
+// Blobs and tiles share the disk, and each store verifies only itself when it finds damage.
+void DiskHealth::spread_distrust() {
+  if (std::exchange(tile_losses_, tiles_.losses()) != tiles_.losses())
+    context_.blobs.scrub_all_again();
+  const uint64_t blob_losses = context_.blobs.losses();
+  if (std::exchange(blob_losses_, blob_losses) != blob_losses) tiles_.scrub(1ms);
 }
 
 // The workers of a big farm may share a volume. If each always had a probe in its queue, they would

@@ -31,6 +31,7 @@ class DiskHealth {
   Duration recent_wait() const;
   bool has_failed_lately() const;
   void note_probe(bool failed);
+  void spread_distrust();
   void rest_after_a_probe(Duration taken);
   void measure();
 
@@ -46,6 +47,8 @@ class DiskHealth {
   uint64_t measurements_ = 0;
   bool probe_failed_ = false;
   uint64_t write_failures_ = 0;
+  uint64_t blob_losses_ = 0;
+  uint64_t tile_losses_ = 0;
   Instant last_write_failure_;
   Instant next_probe_;
   Instant rests_until_;

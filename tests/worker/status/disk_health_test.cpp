@@ -82,5 +82,39 @@ TEST(DiskHealth, ASlowDiskIsNeverReportedAsPromptWhileItRests) {
   worker.disk.latency.forget_tasks();
 }
 
+class SharedDamage : public ::testing::Test {
+ protected:
+  SharedDamage() {
+    const TileSums sums({0, 0, 4, 4}, 4);
+    tiles_.put(name_, std::make_shared<Bytes>(encode_tile_state(name_, sums)));
+    world_.run_for(2s);
+    while (worker_.blobs.scrub()) continue;
+    worker_.disk.corrupt(1);
+  }
+
+  World world_;
+  WorkerParts worker_{world_, 1};
+  TileStore& tiles_ = worker_.keeper.store();
+  const TileStateName name_{7, 0, 1};
+  DiskHealth health_{worker_.context, worker_.disk, tiles_};
+};
+
+TEST_F(SharedDamage, ADamagedTileHasTheBlobsVerified) {
+  world_.run_for(2s);
+  ASSERT_FALSE(worker_.blobs.has_untried_blobs());
+  tiles_.get(name_, [](const TileStore::State&) {});
+  world_.run_for(2s);
+  ASSERT_FALSE(tiles_.has(name_));
+  EXPECT_TRUE(worker_.blobs.has_untried_blobs());
+}
+
+TEST_F(SharedDamage, ADamagedBlobHasTheTilesVerified) {
+  world_.run_for(2s);
+  ASSERT_TRUE(tiles_.has(name_));
+  worker_.blobs.doubt(worker_.scene.index->id());
+  world_.run_for(2s);
+  EXPECT_FALSE(tiles_.has(name_));
+}
+
 }  // namespace
 }  // namespace ferry::testing
