@@ -95,6 +95,12 @@ class CellTree {
   template <typename Reach>
   void descend(ItemPiece piece, size_t node, const Reach& reach) const {
     while (const std::optional<Split>& split = nodes_[node].split) {
+      // Most planes miss the piece, and this spares it the stalls of a clip.
+      if (const bool is_below = !split->may_send(piece.box, 1);
+          is_below || !split->may_send(piece.box, 0)) {
+        node = nodes_[node].next[is_below ? 0 : 1];
+        continue;
+      }
       const int side = split->sends(piece, 1) ? 1 : 0;
       if (side == 1 && split->sends(piece, 0)) {
         descend({split->clip(piece.box, 0), piece.item, piece.lot}, nodes_[node].next[0], reach);

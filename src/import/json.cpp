@@ -21,7 +21,10 @@ Json Json::operator[](std::string_view key) const {
     const auto found = value_->find(key);
     if (found != value_->end() && !(found->is_null() && null_ == Null::kIsAbsent)) member = &*found;
   }
-  return {member, fmt::format("{}/{}", place_, key), null_};
+  std::string place;
+  place.reserve(place_.size() + 1 + key.size());
+  place.append(place_).append("/").append(key);
+  return {member, std::move(place), null_};
 }
 
 Json Json::extension(std::string_view name) const {

@@ -228,7 +228,7 @@ ToyScene plan_yard() {
   const auto take = [&](size_t task, Bytes chunk) {
     scene.tasks[task].chunks.push_back(std::move(chunk));
   };
-  plan.send_geometry(0, all, take);
+  plan.send_geometry(0, all, take, [](size_t) {});
   plan.send_images(
       0, all, [](size_t) { return true; }, take, [](size_t) {});
   std::vector<ScenePart> parts;

@@ -514,8 +514,8 @@ std::string BakePlan::describe(size_t task) const {
   return building_regions(survey_.region_size());
 }
 
-void BakePlan::send_geometry(uint32_t share, std::span<const size_t> wanted,
-                             const TakeChunk& take) {
+void BakePlan::send_geometry(uint32_t share, std::span<const size_t> wanted, const TakeChunk& take,
+                             const TaskSent& sent) {
   std::vector<bool> is_wanted(tasks_.size());
   for (const size_t task : wanted) is_wanted[task] = true;
   std::vector<uint64_t> expected(tasks_.size());
@@ -529,7 +529,8 @@ void BakePlan::send_geometry(uint32_t share, std::span<const size_t> wanted,
   }
   seen_ = 0;
   source_.on_progress(Step::kSending, 0);
-  Outboxes outboxes(expected, min(options_.working_memory() / 4, kMostWaitingBytes), survey_, take);
+  Outboxes outboxes(expected, min(options_.working_memory() / 4, kMostWaitingBytes), survey_, take,
+                    sent);
   const auto add = [&](size_t task, const auto& item) { outboxes.add(task, item); };
   geometry_.for_each(files, [&](size_t, const SourceGeometry::Read& read) {
     read(settling(Step::kSending, dealing(add)));

@@ -42,8 +42,8 @@ class BakePlan final : public TaskPlan {
   std::string source_name() const override { return source_.name; }
   std::string describe(size_t task) const override;
   std::optional<size_t> user_of(size_t image) const override;
-  void send_geometry(uint32_t share, std::span<const size_t> wanted,
-                     const TakeChunk& take) override;
+  void send_geometry(uint32_t share, std::span<const size_t> wanted, const TakeChunk& take,
+                     const TaskSent& sent) override;
   void send_images(uint32_t share, std::span<const size_t> wanted, const IsNeeded& is_needed,
                    const TakeChunk& take, const TaskSent& sent) override {
     images_.send(share, wanted, is_needed, take, sent);

@@ -25,8 +25,8 @@ void encode_chunks(Items items, const Survey& survey, const std::function<void(B
 }  // namespace
 
 Outboxes::Outboxes(std::span<const uint64_t> expected, uint64_t memory, const Survey& survey,
-                   TaskPlan::TakeChunk take)
-    : survey_(survey), take_(std::move(take)), outboxes_(expected.size()) {
+                   TaskPlan::TakeChunk take, TaskPlan::TaskSent sent)
+    : survey_(survey), take_(std::move(take)), sent_(std::move(sent)), outboxes_(expected.size()) {
   const uint64_t room = memory / max<size_t>(1, expected.size() - std::ranges::count(expected, 0));
   for (size_t task = 0; task < expected.size(); ++task) {
     if (expected[task] == 0) continue;
@@ -34,11 +34,14 @@ Outboxes::Outboxes(std::span<const uint64_t> expected, uint64_t memory, const Su
         max(room / most_item_bytes(survey.has_motion()), expected[task] / kAmpleChunks);
     outboxes_[task].full = std::bit_floor(clamp<uint64_t>(items, kLeastChunkItems, kMaxChunkItems));
     outboxes_[task].unseen = static_cast<int64_t>(expected[task]);
+    outboxes_[task].untaken = expected[task];
   }
 }
 
 void Outboxes::hand_over(size_t task, Items items) {
+  const uint64_t count = items.size();
   encode_chunks(std::move(items), survey_, [&](Bytes chunk) { take_(task, std::move(chunk)); });
+  if ((outboxes_[task].untaken -= count) == 0) sent_(task);
 }
 
 bool Outboxes::are_complete() const {

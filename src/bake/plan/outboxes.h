@@ -8,12 +8,12 @@
 namespace ferry {
 
 // Gathers items for many tasks at once, within a fixed memory, and hands each task's over in
-// chunks.
+// chunks. It calls `sent` once all of a task's have been taken.
 class Outboxes {
  public:
   // `expected` has the number of items that will come for each task, or zero if none is wanted.
   Outboxes(std::span<const uint64_t> expected, uint64_t memory, const Survey& survey,
-           TaskPlan::TakeChunk take);
+           TaskPlan::TakeChunk take, TaskPlan::TaskSent sent);
 
   // Safe from many threads.
   template <typename T>
@@ -37,12 +37,14 @@ class Outboxes {
     tbb::mutex mutex;
     Items waiting;
     int64_t unseen = 0;
+    std::atomic<uint64_t> untaken = 0;  // Items, like `unseen`.
   };
 
   void hand_over(size_t task, Items items);
 
   const Survey& survey_;
   const TaskPlan::TakeChunk take_;
+  const TaskPlan::TaskSent sent_;
   std::vector<Outbox> outboxes_;
 };
 

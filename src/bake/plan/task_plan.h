@@ -28,8 +28,9 @@ class TaskPlan {
   virtual std::optional<size_t> user_of(size_t /*image*/) const { return std::nullopt; }
 
   // Hands over the chunks that one share of the files has for the wanted tasks, other than images.
+  // It calls `sent` after the last one of each task for which the share has any.
   virtual void send_geometry(uint32_t /*share*/, std::span<const size_t> /*wanted*/,
-                             const TakeChunk&) {}
+                             const TakeChunk&, const TaskSent& /*sent*/) {}
   // Hands over the wanted images that are in the share, and calls `sent` after each one's last
   // chunk. It first asks `is_needed`, once the image's task is no longer unread.
   virtual void send_images(uint32_t /*share*/, std::span<const size_t> /*wanted*/, const IsNeeded&,

@@ -242,11 +242,15 @@ void FarmBake::drive_round(const RoundOrders& orders) {
   };
   BakeRound round(context, orders.round, orders.geometry);
   round.run([&] {
-    if (!await(&RoundShare::send_geometry)) return;
-    std::optional<Delivered> delivered = share.delivered();
-    for (const auto& [task, worker] : orders.geometry) {
-      if (delivered && !delivered->failed_workers.contains(worker))
-        round.order(task, delivered->chunks[task]);
+    if (readers_.count() == 1) {
+      share.feed_alone(round);
+    } else {
+      if (!await(&RoundShare::send_geometry)) return;
+      std::optional<Delivered> delivered = share.delivered();
+      for (const auto& [task, worker] : orders.geometry) {
+        if (delivered && !delivered->failed_workers.contains(worker))
+          round.order(task, delivered->chunks[task]);
+      }
     }
     await(&RoundShare::bake_images);
   });

@@ -45,11 +45,23 @@ bool RoundShare::send_geometry() {
     BakeRound round(context_, orders_.round, orders_.geometry);
     const Delivered delivered = round.deliver([&] {
       plan_.send_geometry(share, tasks_of(orders_.geometry),
-                          std::bind_front(&BakeRound::take, &round));
+                          std::bind_front(&BakeRound::take, &round), [](size_t) {});
     });
     own_lists_[share] = delivered.encode();
     if (readers_.count() > 1) readers_.store({{{key_of_list(share), own_lists_[share]}}});
   });
+}
+
+void RoundShare::feed_alone(BakeRound& round) {
+  const std::vector<size_t> wanted = tasks_of(orders_.geometry);
+  std::vector<uint8_t> is_ordered(plan_.tasks().size());
+  plan_.send_geometry(0, wanted, std::bind_front(&BakeRound::take, &round), [&](size_t task) {
+    is_ordered[task] = 1;
+    round.order(task);
+  });
+  for (const size_t task : wanted) {
+    if (is_ordered[task] == 0) round.order(task);
+  }
 }
 
 std::optional<Delivered> RoundShare::delivered() {

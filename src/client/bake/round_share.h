@@ -26,6 +26,9 @@ class RoundShare {
   // Returns what all shares sent, once `send_geometry` is done for all. Returns nothing if the
   // cache has lost a list.
   std::optional<Delivered> delivered();
+  // A reader that is alone calls this in place of those two. It orders each task as soon as that
+  // has been sent, so the workers bake while it sends the rest.
+  void feed_alone(BakeRound& round);
   bool bake_images();
 
  private:

@@ -69,11 +69,10 @@ struct Planned {
     };
     const auto always = [](size_t) { return true; };
     for (uint32_t share = 0; share < shares; ++share) {
-      plan.send_geometry(share, all, take);
+      plan.send_geometry(share, all, take, sent);
       plan.send_images(share, all, always, take, sent);
     }
-    for (const size_t task : all)
-      EXPECT_EQ(told[task], plan.tasks()[task].is_image() ? chunks[task].size() : 0);
+    for (const size_t task : all) EXPECT_EQ(told[task], chunks[task].size());
   }
 
   ScenePart run(const BakeTask& task, const std::vector<Bytes>& own) {

@@ -87,7 +87,7 @@ TEST(BakeRound, RepeatsAnOrderUntilItsOutcomeHasCome) {
   BakeRound round({farm, plan, 1, BakeRound::kLeastMemory, handlers}, 1, workers);
   round.run([&] {
     const auto take = std::bind_front(&BakeRound::take, &round);
-    plan.send_geometry(0, wanted, take);
+    plan.send_geometry(0, wanted, take, [](size_t) {});
     for (const size_t task : wanted) {
       if (task != kImageTask) round.order(task);
     }

@@ -250,6 +250,21 @@ class Costs(Street):
         self.assertEqual(self.translated, 2)  # The payload, and the one unit within it.
         self.assertGreater(int(re.search(r"Read (\d+) of", self.said)[1]), 1)
 
+    def test_a_large_layer_that_is_saved_costs_only_the_units_that_have_geometry_in_it(self):
+        def write(height, width):
+            points = [(n / 99, n % 2 * width, 0) for n in range(20_000)]
+            hair = f'int[] curveVertexCounts = [{len(points)}]\nuniform token type = "linear"\npoint3f[] points = {points}\nfloat[] widths = [0.01] (interpolation = "constant")'
+            self.write_stage("stage.usda", 1, over("house3", at(1, height)), prim("Xform", "fur", prim("BasisCurves", "hair", hair)))
+
+        self.start_farm(2)
+        write(6, 1)
+        scenes = [self.assert_fresh()]
+        for height, width in ((6, 2), (7, 2)):
+            write(height, width)
+            scenes.append(self.assert_fresh())
+            self.assertLessEqual(self.translated, 4)
+        self.assertEqual(len(set(scenes)), 3)
+
     def test_lighters_take_a_publishers_reading_and_not_each_others(self):
         self.start_farm(2, secure=True)
         for name in ("ann", "bob"):

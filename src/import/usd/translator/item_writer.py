@@ -76,7 +76,7 @@ class ItemWriter:
         path, (name, values) = item.prim.GetPath(), _object_of(item, space, part)
         flags = {"is_animated": True} if is_animated(self._context, item.prim, item.scope) else {}
         if space is self.world:
-            known = self.objects.setdefault(name, Object(path, values, {}))
+            known = self.objects.setdefault(name, Object(str(path), values, {}))
             known.nest.update(_nest_of(item, part))
             if libraries := _libraries_of(item):
                 self.objects[name] = known._replace(libraries=known.libraries | libraries)

@@ -3,7 +3,7 @@
 import json
 import pathlib
 
-from pxr import Work
+from pxr import Usd, Work
 
 from composition.stage import Stage
 from composition.traversal import Traversal
@@ -35,8 +35,14 @@ def _memos_for(context: Context, keys: UnitKeys) -> Memos | None:
     return Memos(context, keys, context.stream.scribe, wanted)
 
 
-def translate(request, stream):
+def _prepare_library() -> None:
     Work.SetConcurrencyLimit(1)  # A process that has threads cannot safely fork.
+    # These test a prim before each call on it, which takes longer than most calls do. The library tests it again.
+    del Usd.Object.__getattribute__, Usd.SchemaBase.__getattribute__
+
+
+def translate(request, stream):
+    _prepare_library()
     stage = Stage(request, stream)
     context = Context(stage, stream, request)
     with blaming("its render settings"):

@@ -27,7 +27,7 @@ class Speeds:
 
 def speeds_named(prim: Usd.Prim, name: str) -> list[Usd.Attribute]:
     """Those that are authored. As in Hydra, a primvar comes before the attribute."""
-    return [one for one in map(prim.GetAttribute, (f"primvars:{name}", name)) if one and one.HasAuthoredValue()]
+    return [one for one in map(prim.GetAttribute, (f"primvars:{name}", name)) if one.HasAuthoredValue() and one]
 
 
 def speeds_of(

@@ -163,6 +163,6 @@ class Crew:
         for shared, record in turn.records:
             outlet.put(shared, [record])
         for name, path, rest in turn.objects:
-            writer.objects.setdefault(name, Object(Sdf.Path(path), *rest))
+            writer.objects.setdefault(name, Object(path, *rest))
         if turn.handed_back and (found := self._descent.to(Sdf.Path(turn.handed_back))):
             self._world.add(*found)

@@ -80,7 +80,7 @@ class UnitKeys:
     def _layers(self) -> list[Opinions]:
         stage = self._context.stage
         layers = stage.usd.GetLayerStack(includeSessionLayers=False)
-        return [Opinions(stage.usd, layer, stage.files_of(layer), self._context.request.scratch or None) for layer in layers]
+        return [Opinions(stage.usd, layer, stage.files_of(layer)) for layer in layers]
 
     def _resolve(self, name: str, user: str) -> list[str]:
         """As USD does it for the stage, and as the translator does it for itself."""

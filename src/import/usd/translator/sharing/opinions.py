@@ -2,18 +2,19 @@
 
 import contextlib
 import hashlib
-import tempfile
-from collections.abc import Iterable
+import itertools
+from collections.abc import Iterable, Sized
 
 from pxr import Sdf, Usd
 
 from composition.changes import stamp_of
-from stream import digest, needing_room
+from stream import digest
 
 Place = tuple[Sdf.Path, bool]  # A prim, and whether all that is under it counts.
 # Of a layer's metadata, these change no prim. The stage's list of layers says what the first two lead to.
 OF_NO_ACCOUNT = {"subLayers", "subLayerOffsets", "comment", "customLayerData", "primOrder"}
 LARGE = 256 << 10  # In bytes. A smaller layer is looked at again faster than all its memos are stored again.
+LONG = 64  # In the items of an array, such as the points of a mesh.
 
 
 def metadata_of(layer: Sdf.Layer, without: Iterable[str] = ()) -> list[str]:
@@ -22,10 +23,9 @@ def metadata_of(layer: Sdf.Layer, without: Iterable[str] = ()) -> list[str]:
 
 
 class Opinions:
-    def __init__(self, stage: Usd.Stage, layer: Sdf.Layer, files: set[str], scratch: str | None) -> None:
+    def __init__(self, stage: Usd.Stage, layer: Sdf.Layer, files: set[str]) -> None:
         """`files` are those that the layer was read from."""
         self._layer = layer
-        self._scratch = scratch
         self._as_saved: Sdf.Layer | None = None
         self._at: dict[Place, str] = {}
         self._roots = {prim.name for prim in layer.rootPrims}
@@ -51,21 +51,18 @@ class Opinions:
     def _digest_of(self, places: list[Place]) -> str:
         if not (places := [place for place in places if _says_anything(self._layer.GetPrimAtPath(place[0]), place[1])]):
             return ""
+        # The assistants read geometry again in less time than one process takes to compare it.
+        if self.is_large and any(_has_geometry(self._layer.GetPrimAtPath(path), is_whole) for path, is_whole in places):
+            return self.version
         if self._layer.dirty and not self._layer.anonymous:  # The translator has mended its arcs in memory.
             self._as_saved = self._as_saved or Sdf.Layer.OpenAsAnonymous(self._layer.identifier)
         copy = Sdf.Layer.CreateAnonymous()
         with Sdf.ChangeBlock():
             for path, is_whole in places:
                 _copy_prim(self._as_saved or self._layer, path, is_whole, copy)
-        # Both formats are exact for every type of value. Text needs no file, but is slow for arrays.
-        if len(places) == 1 and _is_slight(copy.GetPrimAtPath(places[0][0])):
-            with contextlib.suppress(UnicodeError):
-                return digest(copy.ExportToString())
-        with needing_room(), tempfile.TemporaryDirectory(dir=self._scratch) as folder:
-            if not copy.Export(name := f"{folder}/opinions.usdc"):
-                raise OSError(0, "a layer cannot be written")
-            with open(name, "rb") as file:
-                return hashlib.file_digest(file, "sha256").hexdigest()
+        with contextlib.suppress(UnicodeError):
+            return hashlib.sha256(copy.ExportToString().encode()).hexdigest()  # The text is exact for every type of value.
+        return self.version
 
 
 def _says_anything(spec: Sdf.PrimSpec | None, is_whole: bool) -> bool:
@@ -75,11 +72,15 @@ def _says_anything(spec: Sdf.PrimSpec | None, is_whole: bool) -> bool:
     return bool(spec.specifier != Sdf.SpecifierOver or spec.properties or spec.variantSets or set(spec.ListInfoKeys()) - {"specifier"})
 
 
-def _is_slight(spec: Sdf.PrimSpec | None) -> bool:
-    """As the prim that places a payload is."""
-    if not spec or spec.nameChildren or spec.variantSets:
-        return False
-    return not any(one.typeName.isArray and one.name != "xformOpOrder" for one in spec.attributes)
+def _has_geometry(spec: Sdf.PrimSpec, is_whole: bool) -> bool:
+    """Whether it has a long array. The prim that places a payload or an instance has none, and a material seldom has."""
+    for one in spec.attributes:
+        if one.typeName.isArray:
+            values = [one.default, *(spec.layer.QueryTimeSample(one.path, time) for time in one.ListTimeSamples()[:1])]
+            if any(len(value) > LONG for value in values if isinstance(value, Sized)):
+                return True
+    variants = (variant.primSpec for choices in spec.variantSets for variant in choices.variantList)
+    return any(_has_geometry(inner, True) for inner in itertools.chain(variants, spec.nameChildren if is_whole else ()))
 
 
 def _copy_prim(layer: Sdf.Layer, path: Sdf.Path, is_whole: bool, copy: Sdf.Layer) -> None:

@@ -54,7 +54,7 @@ def _packed(value: object) -> bytes:
 
 def plain_objects(objects: Any) -> list[tuple[str, str, Any]]:
     """As a Turn has them."""
-    return [(name, str(one.path), one[1:]) for name, one in objects]
+    return [(name, one.path, one[1:]) for name, one in objects]
 
 
 class _Records:

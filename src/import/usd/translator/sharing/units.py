@@ -4,6 +4,7 @@ import dataclasses
 import enum
 import functools
 import zlib
+from typing import NamedTuple
 
 from pxr import Sdf, Usd, UsdGeom, UsdShade, UsdSkel
 
@@ -22,8 +23,7 @@ class Reach(enum.Enum):
     INNER_UNITS = enum.auto()
 
 
-@dataclasses.dataclass(frozen=True, slots=True)
-class Stop:
+class Stop(NamedTuple):
     path: Sdf.Path
     reach: Reach
 

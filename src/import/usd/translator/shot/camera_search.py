@@ -5,9 +5,11 @@ from collections.abc import Collection
 from pxr import Sdf, Usd, UsdGeom
 
 from composition.hidden import may_show
+from composition.prim_types import TypeTest
 
 INHERITED, NEVER_SHOWN = "inherited", "never shown"  # In the place of a purpose.
 DEFINED = Usd.PrimIsActive & Usd.PrimIsDefined & ~Usd.PrimIsAbstract
+is_camera, is_instancer = TypeTest(UsdGeom.Camera), TypeTest(UsdGeom.PointInstancer)
 
 
 def first_camera_under(root: Usd.Prim, enters_payloads: bool = False) -> Usd.Prim | None:
@@ -16,9 +18,9 @@ def first_camera_under(root: Usd.Prim, enters_payloads: bool = False) -> Usd.Pri
     entered: set[Sdf.Path] = set()
     prims = iter(Usd.PrimRange(root, Usd.TraverseInstanceProxies(Usd.PrimDefaultPredicate)))
     for prim in prims:
-        if prim.IsA(UsdGeom.PointInstancer) or (not enters_payloads and prim.HasPayload() and prim != root):
+        if is_instancer(prim) or (not enters_payloads and prim.HasPayload() and prim != root):
             prims.PruneChildren()
-        elif prim.IsA(UsdGeom.Camera):
+        elif is_camera(prim):
             if not prim.IsInstanceProxy():
                 return prim
             instanced = instanced or prim

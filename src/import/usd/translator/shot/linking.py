@@ -23,7 +23,7 @@ Nest = dict[tuple[str, str], dict[str, "Nest"]]
 class Object(NamedTuple):
     """What a shot can name."""
 
-    path: Sdf.Path  # Of the prim that draws it.
+    path: str  # Of the prim that draws it.
     visibility: dict  # Its values of other renderers' primvars.
     nest: Nest
     libraries: frozenset = frozenset()  # The paths of its prototypes that lie outside their point instancers.
@@ -164,16 +164,16 @@ class ObjectLists:
 
     def _includes(self, link: Link, one: Object, rules_at_or_under: dict[Sdf.Path, list[Sdf.Path]]) -> bool:
         """An instance goes by the prims that it draws, unless the link's rules say nothing of those."""
-        stage = self._context.stage
-        whole = link.includes(stage, one.path)
+        stage, own = self._context.stage, Sdf.Path(one.path)
+        whole = link.includes(stage, own)
         drawn = {tail: nest for (_, root), prims in one.nest.items() if root == "." for tail, nest in prims.items()}
-        prims = {Sdf.Path(f"{one.path}{tail}"): nest for tail, nest in drawn.items()} or {one.path: one.nest}
+        prims = {Sdf.Path(f"{one.path}{tail}"): nest for tail, nest in drawn.items()} or {own: one.nest}
         verdicts = set()
         for verdict in (verdict for path, nest in prims.items() for verdict in self._verdicts(link, path, nest)):
             verdicts.add(verdict)
             if len(verdicts) > 1:
                 break
-        inner_rules = [path for path in rules_at_or_under.get(one.path, ()) if path != one.path]
+        inner_rules = [path for path in rules_at_or_under.get(own, ()) if path != own]
         in_libraries = [path for root in self._libraries_for(link, one) for path in rules_at_or_under.get(root, ())]
         if verdicts == {link.starts_from_all} and not (inner_rules or in_libraries or link.is_expression):
             return whole
