@@ -10,6 +10,7 @@ install(PROGRAMS ${deploy}/slurm-farm.sh DESTINATION share/ferry)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs/ DESTINATION ${doc})
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/examples DESTINATION ${doc}
   USE_SOURCE_PERMISSIONS PATTERN __pycache__ EXCLUDE)
+install(DIRECTORY ${PROJECT_SOURCE_DIR}/hosts DESTINATION share/ferry PATTERN __pycache__ EXCLUDE)
 install(FILES ${deploy}/debian/copyright DESTINATION ${doc})
 install(FILES ${PROJECT_SOURCE_DIR}/python/ferry.py DESTINATION lib/python3/dist-packages)
 install(FILES ${PROJECT_SOURCE_DIR}/wheels.txt DESTINATION lib/ferry)

@@ -227,6 +227,7 @@ the commits that it cites.
 | [display](display.md) | How is a slow viewer kept from slowing the render? | A thread keeps its own copy, and a set of stale tiles. | No cost to the workers that could be measured |
 | [exr-output](exr-output.md) | How soon after the last sample is the file written? | Keepers compress tiles, and the client appends them during the frame. | 0.05 to 0.07 s added to a 4K frame on a local farm |
 | [going-back](going-back.md) | What does an earlier release do with a farm that a later one has led? | It exits before it changes anything. Going back means restoring a backup. | Three special cases for old programs are gone |
+| [hydra-delegate](hydra-delegate.md) | How does a lighter see the farm's picture in their own viewer, with one translator? | The delegate sends the host's unsaved layers, and the translator opens the published stage under them. | An edit costs the viewer 0.4 ms with 10 unsaved lights, and 20 ms with 1,000 |
 | [light-paths](light-paths.md) | How does a ray that stands for several lobes follow a light path expression? | Two states for each channel, and chance after the first division. | Every partition adds up to an unchanged beauty |
 | [live-files-and-unsaved-work](live-files-and-unsaved-work.md) | How does `ferry live` learn that any file of its source has changed, and lose no edit when it dies or the farm is silent? | It polls the list of files that sequences already keep, reads sources outside the session's lock, and writes each change to a locked hidden file. | Watching 5,000 files takes about 5% of a core, and keeping a change on disk about 1 ms. |
 | [live-lighting](live-lighting.md) | How does an edit reach the screen? | As a chain of ordinary jobs from coarse to fine, each of which supersedes the last. | 0.17 to 0.19 s at p95 on a local farm |

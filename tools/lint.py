@@ -131,9 +131,12 @@ def check_tidy(root):
     if not sources:
         yield "build/compile_commands.json lists none of the sources"
     # Warnings are for the compilers to give.
-    command = ["clang-tidy", "-p", "build", "--quiet", "--extra-arg=-w"]
+    command = ["clang-tidy", "--quiet", "--extra-arg=-w", "-p"]
+    commands = [[*command, "build", path] for path in sources]
+    if (hydra := root / "build-hydra/compile_commands.json").exists():  # `./run hydra` makes it.
+        commands += ([*command, hydra.parent, entry["file"]] for entry in json.loads(hydra.read_text()))
     # A fault in a header is told by every file that includes it.
-    yield from dict.fromkeys(complaints(root, ([*command, path] for path in sources)))
+    yield from dict.fromkeys(complaints(root, commands))
 
 
 CHECKS = {

@@ -33,6 +33,7 @@ constexpr std::string_view kExamples[] = {
     "ferry submit kitchen --shot night.json --spp 256 --supersede -o night.exr",
     "ferry submit kitchen --shot pan.json --frames 1-24 -o pan.####.exr",
     "ferry live harbor --shot night.json",
+    "ferry view --spp 16 --allow lights",
     "ferry refine 17 --spp 1024 -o clean.exr",
     "ferry wait 17 -o night.exr --stats night-stats.json",
     "ferry wait 17 --display localhost:14158",

@@ -102,7 +102,7 @@ void define_program(CLI::App& program) {
             {add_submit_command, add_live_command, add_status_command, add_preview_command,
              add_wait_command, add_refine_command, add_explain_command, add_verify_command,
              add_cancel_command, add_pause_commands, add_priority_command, add_push_command,
-             add_scenes_command, add_remove_command});
+             add_scenes_command, add_remove_command, add_view_command});
   add_group(program, "For those who run a farm",
             {add_farm_command, add_secrets_command, add_token_command, add_etcd_command,
              add_coordinator_command, add_worker_command, add_drain_command, add_forget_command,

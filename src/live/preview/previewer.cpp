@@ -24,7 +24,9 @@ struct Overtaken {};
 std::vector<Shot> region_levels(const Edit& edit) {
   Shot shot = edit.whole.shot;
   if (edit.region) shot.crop = edit.region;
-  return levels_of(shot);
+  std::vector<Shot> levels = levels_of(shot);
+  if (edit.keeps_its_size) levels.back() = std::move(shot);
+  return levels;
 }
 
 }  // namespace

@@ -17,7 +17,8 @@ struct Edit {
   bool needs_backdrop = false;  // The rest of the frame needs a coarse picture too.
   // The screen already shows this edit, in a picture of this many paths. Coarser ones are skipped.
   uint64_t paths_shown = 0;
-  bool is_solo = false;  // If so, a dark picture says nothing about the shot.
+  bool is_solo = false;         // If so, a dark picture says nothing about the shot.
+  bool keeps_its_size = false;  // The last picture is not reduced, however large it is.
 };
 
 // Renders the newest edit on a farm, as a chain of jobs from coarse to fine.

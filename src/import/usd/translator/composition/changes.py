@@ -14,6 +14,7 @@ import time
 
 from pxr import Ar, Sdf
 
+from composition.overlays import COPIES
 from findings import Findings
 from stream import StageError, Stream
 from studio.plugins import can_be_stamped, has_resolver, is_file
@@ -84,7 +85,7 @@ def tiles_for(name: str, user: str) -> list[str]:
 def stamp_of(path: str) -> tuple[int, int, int, int] | None:
     """It is equal only for equal content, and starts with the size. A file that is so new that a further write might
     leave its times as they are has a stamp that never comes again. A missing file has none."""
-    if not can_be_stamped(path):
+    if not can_be_stamped(path := COPIES.get(path, path)):
         return 0, 0, 0, -BEGAN
     try:
         # NFS may answer `stat` from its cache for a minute after an edit, but asks its server at `open`.

@@ -85,12 +85,14 @@ class UnitKeys:
         wheels = sorted(path.name for path in pathlib.Path(pxr.__path__[0]).parent.glob("*.dist-info"))
         relocates = [repr(layer.relocates) for layer in stage.GetLayerStack() if layer.HasRelocates()]
         library = [(file, stamp_of(file)) for file in studio_files()]
-        return digest(self._context.request.variants, self._settings, metadata_of(stage.GetRootLayer(), OF_THE_SHOT), relocates, wheels, library, plugins.identity())
+        metadata = {*metadata_of(stage.GetRootLayer(), OF_THE_SHOT)}, {*metadata_of(stage.GetSessionLayer(), OF_THE_SHOT)}
+        whole = sorted(metadata[0]), sorted(metadata[1] - metadata[0]), stage.GetMutedLayers()
+        return digest(self._context.request.variants, self._settings, whole, relocates, wheels, library, plugins.identity())
 
     @functools.cached_property
     def _layers(self) -> list[Opinions]:
         stage = self._context.stage
-        layers = stage.usd.GetLayerStack(includeSessionLayers=False)
+        layers = [layer for layer in stage.usd.GetLayerStack() if layer != stage.usd.GetSessionLayer()]
         return [Opinions(stage.usd, layer, stage.files_of(layer), self._context.request.scratch or None) for layer in layers]
 
     def _tiles(self, pattern: str, user: str) -> list[str]:

@@ -8,6 +8,7 @@ from collections.abc import Iterable
 from pxr import Sdf, Usd
 
 from composition.changes import stamp_of
+from composition.overlays import COPIES
 from stream import digest, needing_room
 
 Place = tuple[Sdf.Path, bool]  # A prim, and whether all that is under it counts.
@@ -52,7 +53,7 @@ class Opinions:
         if not (places := [place for place in places if _says_anything(self._layer.GetPrimAtPath(place[0]), place[1])]):
             return ""
         if self._layer.dirty and not self._layer.anonymous:  # The translator has mended its arcs in memory.
-            self._as_saved = self._as_saved or Sdf.Layer.OpenAsAnonymous(self._layer.identifier)
+            self._as_saved = self._as_saved or Sdf.Layer.OpenAsAnonymous(COPIES.get(self._layer.realPath, self._layer.identifier))
         copy = Sdf.Layer.CreateAnonymous()
         with Sdf.ChangeBlock():
             for path, is_whole in places:
