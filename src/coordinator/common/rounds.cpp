@@ -101,6 +101,12 @@ size_t Rounds::count_silent() const {
   return std::ranges::count_if(peers_, [](const auto& entry) { return entry.second.is_silent; });
 }
 
+bool Rounds::is_cut_off_from(const Address& worker) const {
+  const auto peer = peers_.find(worker);
+  return peer != peers_.end() && peer->second.is_silent &&
+         runtime_.now() - last_in_touch_ >= kLeastSilence;
+}
+
 std::string Rounds::trouble() const {
   const Instant now = runtime_.now();
   const Address& own = endpoint_.transport().address();

@@ -1,5 +1,7 @@
 #include "coordinator/gateway/image_api.h"
 
+#include <algorithm>
+
 #include "render/image/allowed_attribute.h"
 #include "render/image/exr.h"
 #include "render/proof.h"
@@ -287,6 +289,10 @@ void ImageApi::ask_holders(const std::shared_ptr<Gathering>& gathering,
     if (!gathering->store_failure.empty() && is_in_the_store(tile.holders(0)) &&
         gathering->bytes == 0)
       return gathering->reply.try_again(gathering->store_failure);
+    // The longer rounds would only keep the client from another gateway.
+    const auto is_cut_off = std::bind_front(&GatewayContext::is_cut_off_from, &context_);
+    if (gathering->round > 0 && std::ranges::all_of(tile.holders(), is_cut_off))
+      return gathering->reply.try_again("this coordinator is cut off from the keepers of a tile");
     gathering->tiles.insert(tile.tile());
     const auto turn = static_cast<int>(gathering->round) % tile.holders_size();
     pb::ReadTiles& read = requests[tile.holders(turn)];

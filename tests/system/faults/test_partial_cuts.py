@@ -4,6 +4,7 @@ import concurrent.futures
 import time
 
 from gates import GatedTest
+from local_farm import wait_until
 from test_etcd_members import option
 
 
@@ -27,6 +28,21 @@ class Ports(GatedTest):
         for coordinator in self.farm.processes("coordinator"):
             coordinator["--gateway-port"].refuses = sent_by(self.farm.processes("worker")[0])
         self.ferry_within(15, "push", scene)
+
+    def test_a_gateway_that_is_cut_off_from_the_keepers_says_so_without_waiting_for_them(self):
+        scene = self.make_harbor(size="10MB")
+        self.start_farm(2)
+        self.gate_coordinators()
+        self.ferry("push", scene, "--name", "harbor")
+        job = self.ferry("submit", "harbor", "--resolution", "16x16", "--spp", 1, "--detach").stdout.strip()
+        self.ferry("wait", job)
+        for coordinator in self.farm.processes("coordinator"):
+            coordinator["--gateway-port"].refuses = sent_by(*self.farm.processes("worker"))
+
+        def is_told_of_the_cut():
+            return "is cut off from the keepers" in self.ferry("wait", job, "-o", "frame.exr", "--patience", 1, expect=None).stderr
+
+        wait_until(is_told_of_the_cut, "a refusal that names the cut", 120)
 
 
 class Elections(GatedTest):
