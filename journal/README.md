@@ -219,6 +219,7 @@ the commits that it cites.
 
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
+| [blender-add-on](blender-add-on.md) | How does Blender render on the farm? | A plain render engine exports each frame as USD, and runs `ferry submit`. | - |
 | [build-and-bundle](build-and-bundle.md) | How does Ferry run with nothing installed? | A static launcher starts the bundled loader. | - |
 | [bulk-data](bulk-data.md) | How do images and uploads avoid the leader's loop? | Through a gateway on every coordinator. | A 4K fetch takes 0.04 s of that loop, down from 0.21 |
 | [client](client.md) † | How does a client get past a frozen coordinator? | It probes on a second connection, and tries each coordinator briefly at its start. | 0.23 s, down from 3.0 |

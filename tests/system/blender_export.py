@@ -79,5 +79,6 @@ def main(stem, folder):
     bpy.ops.wm.usd_export(filepath=f"{stem}.usdz", generate_materialx_network=True)
 
 
-with tempfile.TemporaryDirectory() as scratch:
-    main(sys.argv[1], scratch)
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as scratch:
+        main(sys.argv[1], scratch)

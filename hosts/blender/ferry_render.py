@@ -1,0 +1,305 @@
+"""A render engine for Blender. It exports the frame as USD, and has `ferry` render that on a farm. See docs/hosts.md."""
+
+import concurrent.futures
+import functools
+import json
+import math
+import os
+import pathlib
+import queue
+import subprocess
+import tempfile
+import threading
+import time
+from collections.abc import Callable, Iterator
+from typing import Any
+
+import bpy
+import numpy
+
+bl_info = {"name": "Ferry", "description": "Render on a Ferry farm", "blender": (4, 5, 0), "category": "Render"}
+
+ENGINE = "FERRY"
+POLL_SECONDS = 0.1
+PREVIEW_SECONDS = 2
+WANTS_PREVIEWS = not bpy.app.background
+# Blender's own panels for these engines also suit Ferry, if they are of these tabs.
+LIKE_ENGINES = {"BLENDER_RENDER", "BLENDER_EEVEE_NEXT"}
+OWN_TAB = "render"
+RAYS = ("camera", "diffuse", "glossy", "transmission", "volume_scatter", "shadow")
+EXPORTED_WORLD_NODES = {"OUTPUT_WORLD", "BACKGROUND", "TEX_ENVIRONMENT", "MAPPING", "TEX_COORD", "REROUTE"}
+
+# Only the main thread may export, and a window renders on another.
+_errands: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
+
+
+class Stopped(Exception):
+    """The artist has stopped the render."""
+
+
+class FerryPreferences(bpy.types.AddonPreferences):  # type: ignore[misc]
+    bl_idname = __name__
+
+    __annotations__ = {
+        "program": bpy.props.StringProperty(name="Program", subtype="FILE_PATH", description="The path of ferry, if not FERRY or on the PATH"),
+        "farm": bpy.props.StringProperty(name="Farm", subtype="FILE_PATH", description="The farm's file, if not FERRY_FARM"),
+    }
+
+    def draw(self, _: Any) -> None:
+        self.layout.prop(self, "program")
+        self.layout.prop(self, "farm")
+
+
+class FerrySettings(bpy.types.PropertyGroup):  # type: ignore[misc]
+    """A .blend file may be a stranger's, so none of these can name a program, a farm or a file."""
+
+    __annotations__ = {
+        "samples": bpy.props.IntProperty(name="Samples", default=64, min=1, max=65536),
+        "bounces": bpy.props.IntProperty(name="Bounces", default=8, min=0, max=255),
+        "allow": bpy.props.StringProperty(name="Allow", description="Kinds to go on without, with commas between, as a refusal names them"),
+    }
+
+
+class FERRY_PT_settings(bpy.types.Panel):  # type: ignore[misc]
+    bl_label = "Ferry"
+    bl_space_type, bl_region_type, bl_context = "PROPERTIES", "WINDOW", OWN_TAB
+
+    @classmethod
+    def poll(cls, context: Any) -> bool:
+        return bool(context.engine == ENGINE)
+
+    def draw(self, context: Any) -> None:
+        self.layout.use_property_split = True
+        for name in FerrySettings.__annotations__:
+            self.layout.prop(context.scene.ferry, name)
+        self.layout.prop(context.scene.render, "film_transparent")
+
+
+class FerryEngine(bpy.types.RenderEngine):  # type: ignore[misc]
+    bl_idname, bl_label = ENGINE, "Ferry"
+    bl_use_shading_nodes_custom = False
+    bl_use_eevee_viewport = True
+    bl_use_postprocess = True
+
+    def render(self, depsgraph: Any) -> None:
+        self._is_opaque = not depsgraph.scene.render.film_transparent
+        try:
+            with tempfile.TemporaryDirectory(prefix="ferry-") as folder:
+                job = self._submit(depsgraph, pathlib.Path(folder))
+                self._follow(job, pathlib.Path(folder))
+        except Stopped:
+            pass
+        except (OSError, RuntimeError) as error:
+            self.error_set(str(error))
+            self.report({"ERROR"}, str(error))
+
+    def _submit(self, depsgraph: Any, folder: pathlib.Path) -> str:
+        scene = depsgraph.scene
+        kinds = scene.ferry.allow.replace(",", " ").split()
+        for kind, omission in _omissions_of(depsgraph):
+            if kind not in kinds and "all" not in kinds:
+                raise RuntimeError(f"Blender does not export {omission}. To render without it, allow {kind}")
+            self.report({"WARNING"}, f"Ferry does not show {omission}")
+        (folder / "shot.json").write_text(json.dumps(self._shot_of(depsgraph)))
+        self.update_stats("", "Exporting")
+        stage = folder / f"{bpy.path.clean_name(bpy.path.display_name_from_filepath(bpy.data.filepath) or 'untitled')}.usdc"
+        self._on_main_thread(functools.partial(_export, scene, depsgraph.view_layer, stage))
+        self.update_stats("", "Sending to the farm")
+        allowed = [f"--allow={','.join(kinds)}"] if kinds else []
+        done = self._run("submit", stage, "--shot", folder / "shot.json", *allowed, "--detach")
+        for line in done.stderr.splitlines():
+            if line.startswith("warning: "):
+                self.report({"WARNING"}, line.removeprefix("warning: "))
+        return done.stdout.strip()
+
+    def _shot_of(self, depsgraph: Any) -> dict[str, Any]:
+        scene = depsgraph.scene_eval
+        settings = scene.render
+        width, height = self.resolution_x, self.resolution_y
+        shot = {"resolution": [width, height], "spp": scene.ferry.samples, "bounces": scene.ferry.bounces, "transparent_sky": settings.film_transparent}
+        shot["camera"] = _camera_of(scene) | {"pixel_aspect": settings.pixel_aspect_x / settings.pixel_aspect_y}
+        if settings.use_border:
+            shares = numpy.array([settings.border_min_x, settings.border_min_y, settings.border_max_x, settings.border_max_y], numpy.float32)
+            left, bottom, right, top = map(int, shares * numpy.array([width, height] * 2, numpy.float32))  # As Blender rounds them.
+            shot["crop"] = [left, height - top, right, height - bottom]
+        return shot
+
+    def _follow(self, job: str, folder: pathlib.Path) -> None:
+        preview_at = time.monotonic() + PREVIEW_SECONDS
+
+        def show_progress() -> None:
+            nonlocal preview_at
+            if not WANTS_PREVIEWS or time.monotonic() < preview_at:
+                return
+            try:
+                status = json.loads(self._run("status", job, "--json").stdout)
+                self.update_progress(status["progress"])
+                self.update_stats("", f"Job {job} is {status['state']}. {status['reason']}")
+                self._run("preview", job, "-o", folder / "preview.exr")
+                self._show(folder / "preview.exr")
+            except RuntimeError:
+                pass  # There may be no preview yet, and the wait tells of any real trouble.
+            preview_at = time.monotonic() + PREVIEW_SECONDS
+
+        self.update_stats("", f"Job {job}")
+        try:
+            self._run("wait", job, "-o", folder / "frame.exr", meanwhile=show_progress)
+        except Stopped:
+            threading.Thread(target=subprocess.run, args=(_command("cancel", job),)).start()
+            raise
+        self._show(folder / "frame.exr")
+
+    def _show(self, file: pathlib.Path) -> None:
+        import OpenImageIO
+
+        image = OpenImageIO.ImageInput.open(str(file))
+        channels = [image.spec().channelindex(name) for name in "RGBA"]
+        pixels = image.read_image(OpenImageIO.FLOAT)[::-1, :, channels]
+        if self._is_opaque:
+            pixels[..., 3] = 1
+        image.close()
+        result = self.begin_result(0, 0, pixels.shape[1], pixels.shape[0])
+        result.layers[0].passes["Combined"].rect.foreach_set(numpy.ascontiguousarray(pixels).ravel())
+        self.end_result(result)
+
+    def _run(self, *words: object, meanwhile: Callable[[], None] = lambda: None) -> subprocess.CompletedProcess[str]:
+        """Raises RuntimeError with what `ferry` said if it fails."""
+        with subprocess.Popen(_command(*words), stdin=subprocess.DEVNULL, stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True, errors="replace") as process:
+            try:
+                while True:
+                    try:
+                        output, said = process.communicate(timeout=POLL_SECONDS)
+                        break
+                    except subprocess.TimeoutExpired:
+                        self._stop_if_asked()
+                        meanwhile()
+            finally:
+                process.terminate()
+        if process.returncode != 0:
+            raise RuntimeError(said[max(said.find("ferry: "), 0) :].strip() or f"ferry {words[0]} has failed")
+        return subprocess.CompletedProcess(process.args, 0, output, said)
+
+    def _stop_if_asked(self) -> None:
+        if self.test_break():
+            raise Stopped
+
+    def _on_main_thread(self, work: Callable[[], None]) -> None:
+        if threading.current_thread() is threading.main_thread():
+            return work()
+        done: concurrent.futures.Future[None] = concurrent.futures.Future()
+
+        def errand() -> None:
+            if done.set_running_or_notify_cancel():
+                try:
+                    work()
+                    done.set_result(None)
+                except Exception as error:  # noqa: BLE001
+                    done.set_exception(error)
+
+        _errands.put(errand)
+        while not concurrent.futures.wait([done], POLL_SECONDS).done:
+            if self.test_break() and done.cancel():
+                raise Stopped
+        return done.result()
+
+
+def run_errands() -> float:
+    while not _errands.empty():
+        _errands.get()()
+    return POLL_SECONDS
+
+
+def _command(*words: object) -> list[str]:
+    chosen = bpy.context.preferences.addons[__name__].preferences
+    farm = ["--farm", bpy.path.abspath(chosen.farm)] if chosen.farm else []
+    return [bpy.path.abspath(chosen.program) or os.environ.get("FERRY", "ferry"), *map(str, words), *farm]
+
+
+def _export(scene: Any, view_layer: Any, stage: pathlib.Path) -> None:
+    has_unsaved_images = any(image.users and (image.source == "GENERATED" or image.is_dirty) for image in bpy.data.images)
+    with bpy.context.temp_override(scene=scene, view_layer=view_layer):
+        scene.frame_set(scene.frame_current, subframe=scene.frame_subframe)  # The exporter plays no animation itself.
+        outcome = bpy.ops.wm.usd_export(
+            filepath=str(stage),
+            generate_materialx_network=True,
+            export_hair=True,
+            use_instancing=True,
+            export_cameras=False,
+            export_textures_mode="NEW" if has_unsaved_images else "PRESERVE",
+            relative_paths=False,
+        )
+    if outcome != {"FINISHED"} or not stage.exists():
+        raise RuntimeError("Blender could not export the scene as USD")
+
+
+def _camera_of(scene: Any) -> dict[str, Any]:
+    """As a shot has it. The exporter would leave out a camera that is orthographic or hidden."""
+    lens, to_world = scene.camera.data, scene.camera.matrix_world
+    if lens.type not in ("PERSP", "ORTHO"):
+        raise RuntimeError(f"Ferry has only perspective and orthographic cameras, and {scene.camera.name} is neither")
+    _, up, back = (to_world.col[axis].xyz.normalized() for axis in range(3))
+    top_right, _, bottom_left, _ = lens.view_frame(scene=scene)
+    height, middle = top_right.y - bottom_left.y, (top_right + bottom_left) / 2
+    keys = {
+        "position": list(to_world.translation),
+        "look_at": [place - step for place, step in zip(to_world.translation, back, strict=True)],
+        "up": list(up),
+        "mirrored": to_world.is_negative,
+        "fov_axis": "vertical",
+        "shift": [middle.x / height, middle.y / height],
+        "near_clip": lens.clip_start,
+        "far_clip": lens.clip_end,
+    }
+    if lens.type == "ORTHO":
+        return keys | {"orthographic_height": height}
+    keys["fov"] = math.degrees(2 * math.atan(height / 2 / -middle.z))
+    if lens.dof.use_dof:
+        target = lens.dof.focus_object
+        distance = abs(back.dot(to_world.translation - target.matrix_world.translation)) if target else lens.dof.focus_distance
+        keys |= {"focus_distance": max(distance, 1e-5), "lens_radius": lens.lens / 1000 / (2 * lens.dof.aperture_fstop)}
+    return keys
+
+
+def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
+    """What would be missing from the picture without a word, each with the kind that allows that."""
+    scene = depsgraph.scene
+    if scene.render.use_motion_blur:
+        yield "motion", "motion blur"
+    if depsgraph.view_layer.material_override:
+        yield "materials", "the view layer's material override"
+    for thing in depsgraph.objects:
+        if thing.type == "LIGHT":
+            if thing.light_linking.receiver_collection or thing.light_linking.blocker_collection:
+                yield "lights", f"the links of {thing.name}"
+        elif thing.is_holdout or thing.is_shadow_catcher or not all(getattr(thing, f"visible_{ray}") for ray in RAYS):
+            yield "visibility", f"the ray visibility, holdout or shadow catching of {thing.name}"
+    links = scene.world.node_tree.links if scene.world and scene.world.use_nodes else ()
+    for node in {link.from_node for link in links if link.from_node.type not in EXPORTED_WORLD_NODES}:
+        yield "lights", f"the world's node {node.name}"
+
+
+def _panels() -> list[Any]:
+    panels = (panel for panel in bpy.types.Panel.__subclasses__() if getattr(panel, "bl_context", OWN_TAB) != OWN_TAB)
+    return [panel for panel in panels if not LIKE_ENGINES.isdisjoint(getattr(panel, "COMPAT_ENGINES", ()))]
+
+
+CLASSES = (FerryPreferences, FerrySettings, FERRY_PT_settings, FerryEngine)
+
+
+def register() -> None:
+    bpy.utils.expose_bundled_modules()
+    for kind in CLASSES:
+        bpy.utils.register_class(kind)
+    bpy.types.Scene.ferry = bpy.props.PointerProperty(type=FerrySettings)
+    bpy.app.timers.register(run_errands, persistent=True)
+    for panel in _panels():
+        panel.COMPAT_ENGINES.add(ENGINE)
+
+
+def unregister() -> None:
+    for panel in _panels():
+        panel.COMPAT_ENGINES.discard(ENGINE)
+    bpy.app.timers.unregister(run_errands)
+    del bpy.types.Scene.ferry
+    for kind in reversed(CLASSES):
+        bpy.utils.unregister_class(kind)
