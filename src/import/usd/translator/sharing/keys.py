@@ -93,7 +93,7 @@ class UnitKeys:
     def _layers(self) -> list[Opinions]:
         stage = self._context.stage
         layers = [layer for layer in stage.usd.GetLayerStack() if layer != stage.usd.GetSessionLayer()]
-        return [Opinions(stage.usd, layer, stage.files_of(layer), self._context.request.scratch or None) for layer in layers]
+        return [Opinions(stage.usd, layer, stage.files_of(layer)) for layer in layers]
 
     def _tiles(self, pattern: str, user: str) -> list[str]:
         if not plugins.has_resolver():
