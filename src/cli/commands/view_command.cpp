@@ -1,4 +1,5 @@
 #include <iostream>
+#include <nlohmann/json.hpp>
 
 #include "base/system/notes.h"
 #include "base/system/temporary_file.h"
