@@ -1,9 +1,9 @@
 # Denoising on the farm
 
-**Topic:** Shading and lights. **Question:** Who denoises a farm's image? **Answer:** The workers, in blocks that the client deals. **Key number:** Seams under one level of 255, with 80 pixels of overlap
+**Topic:** Shading and lights. **Question:** Who denoises a farm's image? **Answer:** The workers, in blocks that the client deals and fades together, and that the workers keep. **Key number:** 62 channels cost 2.3 times the work of a whole image, down from 7
 
-**Decision.** When a job is done, its client deals blocks of the image to the workers, which denoise them with 80 pixels of overlap, each in a process of its own.
-**Date:** 2027-01-08. **Status:** in use.
+**Decision.** As a job's last tiles are traced, its client deals blocks of the image to the workers, which denoise them with 64 pixels of overlap, each in a process of its own, and keep the results.
+**Date:** 2027-01-08, and 2027-01-10 for [the pieces](#pieces-in-place-of-whole-tiles). **Status:** in use. The sections before that one describe the first design.
 
 **The problem.** At 4K, 64 denoised samples beat 256 plain ones, but the three filters take 11 µs a pixel on an Intel Emerald Rapids core, and more on a busy one. That is 90 core-seconds or more on one client.
 
@@ -55,3 +55,37 @@ The library has networks of three sizes. These are the errors of 16 denoised sam
 
 The middle one for the colour would save a further 0.6 s of a frame, for up to 8% more error, and was not taken. To fetch the plain layers during the frame, and only `denoised` after it, might save a second, but the client would then
 compress every tile again. That was not built.
+
+## Pieces in place of whole tiles
+
+A lighting department's trial found three faults in that design. A block's answer had every channel and a limit of 4 MB, so a frame of 62 channels had blocks of 96 pixels, which are seven times the work of the image. Every fetch did it all again.
+And nothing at all was fetched until the last block of the frame was denoised. So the design that was set aside above was built.
+
+- A block's answer has only the denoised channels, and comes in pages. Its size no longer depends on the image's other layers.
+- The client fetches the plain tiles during the frame, and keeps them on its disk. The price is that it inflates and deflates every tile once.
+- Since the client now opens the tiles, it can fade neighbouring blocks into each other over 32 pixels. That hides their different exposures, so each block chooses its own, and needs no tile from elsewhere in the frame.
+- That lets a block begin as soon as its own tiles are final. Blocks wait until four tiles are left for each denoiser, because the cores are busy until then, and a denoiser's 208 MB would evict regions that the frame needs.
+- Workers keep results in the bake's kind of disk cache. Recording them would need states, copies and repairs, for what a second makes again. A change in the set of workers that are up moves the blocks, and loses the cache.
+
+These are the errors of 8 denoised samples against 96 plain ones, at 640 x 320, as the mean square of the displayed value. A script made them with the library alone, on a busy machine.
+
+| | `waterfront` | `street` | µs a pixel |
+|---|---|---|---|
+| The whole image | 36.61 | 55.57 | 19 |
+| Blocks of 160 with 32 of overlap, faded, with one exposure | 36.61 | 55.67 | |
+| The same, each with its own exposure | 36.61 | 55.71 | |
+| The whole image, in one pass of the middle network: a draft | 38.72 | 56.80 | 4.6 |
+| The same with the small network | 40.52 | 58.42 | 2.3 |
+
+**Wrong guess:** that fading would make 32 pixels of overlap enough. It adds nothing to the error, and is two thirds of the work. But the tests hold every pixel at a border to within two levels of 255 of what the whole image has, and at one or two samples it misses that.
+These are the worst steps, in the harbor at two samples and at a triangle's edge at one:
+
+| Overlap of the colour, and of the guides | Harbor | Triangle | Work, with blocks of 160 |
+|---|---|---|---|
+| 32, 32 | 2.6 | 7.6 | 2.0 |
+| 64, 32 | 1.9 | 5.3 | 2.6 |
+| 32, 64 | 2.5 | 0.8 | 2.6 |
+| **48, 64** | 1.3 | 1.0 | 2.9 |
+| 80, 64, with no fade, as before | | | 3.6 |
+
+So only a draft has 32.

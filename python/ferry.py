@@ -136,6 +136,7 @@ class Farm:
 
         With `frames`, such as "1-24", the Job is a sequence, and the keys of `changes` are taken at each frame.
         The farm writes each file under its outputs as `write`, such as "sq10/beauty.####.exr", and may `denoise` it.
+        That is True, or the API's Denoising, such as {"draft": True}.
 
         `scene` is the name or id of one that the farm holds, and `shot` the name of one of its
         shots, by default the first. The farm lays `changes` over that as a shot file (docs/shots.md).
@@ -161,7 +162,9 @@ class Farm:
         if scene != held["id"]:
             frame["scene_name"] = held["name"]
         if frames is not None or write is not None or denoise:
-            frame["sequence"] = {"frames": str(frames if frames is not None else ""), "write": write, "denoise": denoise}
+            frame["sequence"] = {"frames": str(frames if frames is not None else ""), "write": write, "denoise": bool(denoise)}
+            if isinstance(denoise, Mapping):
+                frame["sequence"] |= {"denoise": True, "denoising": denoise}
         return self._order(frame, **order)
 
     def call(self, method, path, body=None, patience=None):
@@ -314,15 +317,15 @@ class Job:
         """A new Job that takes this finished one on to `spp` samples. `order` is as for submit."""
         return self.farm._order({"refines": self.number, "samples": spp}, **order)
 
-    def save(self, path, so_far=False, denoise=False, pilot=False, **ocio):
+    def save(self, path, so_far=False, denoise=False, pilot=False, **finishing):
         """Writes an .exr or a .png, once the job is done or else as it is `so_far`. For the
         best of `denoise`, submit the job with the changes {"aovs": ["albedo", "normal"]}.
-        `ocio`, `ocio_display`, `ocio_view` and `ocio_space` are the options of docs/colour.md.
+        Other options are those of `ferry wait`, such as denoise_draft=True and ocio_view="Raw".
         With `pilot` it writes the job's pilot picture, and raises RefusedForNow while there is none.
 
         The farm keeps sums. It takes `ferry` to develop them into the very bits of a render."""
         so_far = so_far or pilot
-        options = _options(ocio | {"output": os.fspath(path), "denoise": bool(denoise), "pilot": bool(pilot)})
+        options = _options(finishing | {"output": os.fspath(path), "denoise": bool(denoise), "pilot": bool(pilot)})
         self.farm._run("preview" if so_far else "wait", str(self.info()["job"] if so_far else self.number), *options)
 
     def _change(self, **change):

@@ -80,15 +80,12 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
     add_manifest(farm, job, parts, image_);
   add_allowed_attribute(job.allowed(), image_);
   image_.attributes.insert(outputs.attributes.begin(), outputs.attributes.end());
-  if (outputs.is_denoised) image_.add_denoised_layer();
   if (outputs.keeps_image) image_.allocate();
   if (!outputs.final_exr.empty()) exr_.emplace(outputs.final_exr, image_, kTileSide);
 }
 
 void ImageAssembler::check_is_its_job(const pb::JobInfo& job) const {
-  if (job.submitted_at() != job_.submitted_at() || job.bare_shot() != job_.bare_shot()) {
-    throw Failure("job {} is now another job: the farm has been replaced", job_.job());
-  }
+  check_is_the_same_job(job_, job);
 }
 
 std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_t least_samples) {
@@ -197,6 +194,7 @@ void ImageAssembler::take(const pb::TilePixels& pixels, std::span<const uint32_t
   }
   const ByteView data = bytes_of(pixels.data());
   if (exr_ && pixels.samples() == shot_.samples) exr_->add(tile, data);
+  if (on_final_tile && pixels.samples() == shot_.samples) on_final_tile(tile, data);
   if (outputs_.keeps_image) decompress_exr_tile(data, tiles_.rect(tile), image_);
   if (pixels.samples() == shot_.samples) check_darkness(tile, data);
   samples_[tile] = pixels.samples();
@@ -209,10 +207,6 @@ void ImageAssembler::check_darkness(uint32_t tile, ByteView data) {
   Image piece = image_.blank(tiles_.rect(tile));
   decompress_exr_tile(data, piece.window, piece);
   darkness_.add(piece);
-}
-
-bool ImageAssembler::are_final(std::span<const uint32_t> tiles) const {
-  return std::ranges::all_of(tiles, [&](uint32_t tile) { return samples_[tile] == shot_.samples; });
 }
 
 uint32_t ImageAssembler::least_samples() const { return std::ranges::min(samples_); }

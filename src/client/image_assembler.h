@@ -18,7 +18,6 @@ class ImageAssembler {
     bool keeps_image = true;
     Viewer* viewer = nullptr;  // It is shown each tile, and needs the image to be kept.
     bool has_manifest = true;  // A Cryptomatte's, which takes a download of the scene's index.
-    bool is_denoised = false;  // Its tiles come from a FarmDenoiser, and not from `fetch`.
     decltype(Image::attributes) attributes;  // For its header, besides the usual ones.
   };
 
@@ -31,10 +30,6 @@ class ImageAssembler {
   // Fetches unfinished tiles too, if a viewer is ready for them; but so seldom that this takes no
   // more than a tenth of the time. The job's pilot stands in for tiles that have no samples yet.
   void refresh_viewer(const pb::JobInfo& job);
-  // For a tile that the caller has fetched. It is ignored unless it is intact, and among the sorted
-  // `asked`. Threads may bring different tiles at once.
-  void take(const pb::TilePixels& pixels, std::span<const uint32_t> asked);
-  bool are_final(std::span<const uint32_t> tiles) const;
   // Throws Failure if that is another job.
   void check_is_its_job(const pb::JobInfo& job) const;
   // Makes `final_exr` appear. Every tile must be final.
@@ -49,7 +44,12 @@ class ImageAssembler {
   uint32_t least_samples() const;
   uint32_t most_samples() const;
 
+  // It is given each final tile once, still compressed, from any thread.
+  std::function<void(uint32_t tile, ByteView data)> on_final_tile;
+
  private:
+  // Ignores a tile unless it is intact, and among the sorted `asked`.
+  void take(const pb::TilePixels& pixels, std::span<const uint32_t> asked);
   void show_pilot(uint32_t number);
   void check_darkness(uint32_t tile, ByteView data);
 

@@ -103,6 +103,11 @@ void check_not_abandoned(const pb::JobInfo& job) {
   if (job.state() == pb::JobInfo::FAILED) throw Failure("job {} failed{}", job.job(), reason);
 }
 
+void check_is_the_same_job(const pb::JobInfo& job, const pb::JobInfo& later) {
+  if (later.submitted_at() != job.submitted_at() || later.bare_shot() != job.bare_shot())
+    throw Failure("job {} is now another job: the farm has been replaced", job.job());
+}
+
 void check_has_an_image(const pb::JobInfo& job) {
   if (!job.has_sequence()) return;
   throw BadInput(

@@ -30,6 +30,8 @@ struct JobRestarted : Failure {
 
 // Throws Failure, with the reason, if it was cancelled or has failed. That may be JobRestarted.
 void check_not_abandoned(const pb::JobInfo& job);
+// Throws Failure if a later answer about a job is about another of the same number.
+void check_is_the_same_job(const pb::JobInfo& job, const pb::JobInfo& later);
 // Throws BadInput if it is a sequence.
 void check_has_an_image(const pb::JobInfo& job);
 // Returns the job. Throws Failure if its image cannot be had however long one waits.

@@ -6,6 +6,7 @@
 #include "base/frame_list.h"
 #include "base/frame_pattern.h"
 #include "base/utf8.h"
+#include "protocol/denoise_plan.h"
 #include "render/film/film_layout.h"
 #include "render/image/image_output.h"
 
@@ -30,8 +31,13 @@ void check_output_path(const std::string& pattern, const std::filesystem::path& 
 
 }  // namespace
 
-uint64_t bytes_to_finish(const Shot& shot, bool denoises) {
-  const uint64_t channels = FilmLayout(shot).channels().size() + (denoises ? 3 : 0);
+std::optional<pb::Denoising> denoising_of(const pb::SequenceOrder& order) {
+  return order.denoise() ? std::optional(order.denoising()) : std::nullopt;
+}
+
+uint64_t bytes_to_finish(const Shot& shot, const std::optional<pb::Denoising>& denoising) {
+  const uint64_t channels = FilmLayout(shot).channels().size() +
+                            (denoising ? DenoisePlan::of(shot, *denoising).outputs().size() : 0);
   return shot.window().area() * (channels + kSpareChannels) * sizeof(float);
 }
 
@@ -41,6 +47,8 @@ std::vector<int> check_sequence_order(const pb::SequenceOrder& order) {
     throw BadInput("a sequence's list of frames may have {} characters at most", kLongestFrameList);
   if (order.frames().empty() || pattern.empty())
     throw BadInput("a sequence needs its frames, and a path to write");
+  if (order.has_denoising() && !order.denoise())
+    throw BadInput("a sequence with `denoising` needs `denoise` too");
   std::vector<int> frames = parse_frame_list(order.frames());
   if (as_plain_text(pattern) != pattern)
     throw BadInput("the path to write has a control character, or is not in UTF-8");

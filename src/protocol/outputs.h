@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -16,7 +17,9 @@ inline constexpr const char* kNoOutputs =
 
 // A coordinator holds no more than this of one image, to make a PNG or to denoise it.
 inline constexpr uint64_t kMostBytesToFinish = 512 * kMegabyte;
-uint64_t bytes_to_finish(const Shot& shot, bool denoises);
+uint64_t bytes_to_finish(const Shot& shot, const std::optional<pb::Denoising>& denoising);
+// Nothing unless the order asks for its frames to be denoised.
+std::optional<pb::Denoising> denoising_of(const pb::SequenceOrder& order);
 
 // Returns the order's frames. Throws BadInput unless its pattern gives each of them an image's
 // name of its own, which is relative, and has no "..".
@@ -31,7 +34,7 @@ class Outputs {
   struct Target {
     std::string path;
     BlobId recipe;  // A hash of all that the file's pixels depend on.
-    bool denoises = false;
+    std::optional<pb::Denoising> denoising;
   };
   struct Answer {
     bool is_there = false;  // The file is that very image, whole, and on the disk.

@@ -76,7 +76,7 @@ class Worker::Parts {
         rays_(context_, stats_, loader_, memory_.pages(), router_, inbox_, home_, replicators_),
         page_server_(context_, memory_.pages(), rays_.pages()),
         bakes_(context_, disk, broker_),
-        denoising_(context_, broker_,
+        denoising_(context_, disk, broker_,
                    [this](const pb::ReadTiles& read, const Endpoint::Respond& respond) {
                      keeper_.serve(read, respond);
                    }),

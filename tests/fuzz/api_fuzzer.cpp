@@ -135,29 +135,30 @@ POST /v1/jobs/3/cancel)";
 }
 
 std::vector<Bytes> seeds() {
-  return {copy_of(encode(SmallFarm::upload_request(Bytes(9, 'x'))) + "\n" +
-                  encode(SmallFarm::push_request(sound_specimen())) + "\n" +
-                  encode(tiny_job("another")) +
-                  "\nGET /v1/farm\nGET /v1/scenes/specim%65n\nGET /v1/jobs/1\n"
-                  "GET /v1/jobs/1/tiles?tiles=0,1\nGET /v1/jobs/1/explanation\n"
-                  "GET /v1/jobs/1/proofs?tiles=0&layer=beauty&step=2\nGET /v1/jobs/1/bands/0\n"
-                  "GET /v1/jobs/1/pixels?tiles=0,1\nGET /v1/jobs/1/watch?etag=1\n"
-                  "GET /v1/scenes/specimen/regions\nGET /v1/leader\n"
-                  R"(POST /v1/jobs/1/denoise {"worker": "worker3", "block": {"side": 1}})"
-                  "\nGET /v1/jobs/2/pixels?tiles=0,1\nPOST /v1/jobs/2/cancel\n"
-                  R"(POST /v1/bakes {"bake": "1", "geometry_bytes": "1", "new_bytes": "1"})"),
-          copy_of(R"(POST /v1/backups/monday {"action": "MAKE", "without_pause": true}
+  return {
+      copy_of(
+          encode(SmallFarm::upload_request(Bytes(9, 'x'))) + "\n" +
+          encode(SmallFarm::push_request(sound_specimen())) + "\n" + encode(tiny_job("another")) +
+          "\nGET /v1/farm\nGET /v1/scenes/specim%65n\nGET /v1/jobs/1\n"
+          "GET /v1/jobs/1/tiles?tiles=0,1\nGET /v1/jobs/1/explanation\n"
+          "GET /v1/jobs/1/proofs?tiles=0&layer=beauty&step=2\nGET /v1/jobs/1/bands/0\n"
+          "GET /v1/jobs/1/pixels?tiles=0,1\nGET /v1/jobs/1/watch?etag=1\n"
+          "GET /v1/scenes/specimen/regions\nGET /v1/leader\n"
+          R"(POST /v1/jobs/1/denoise {"worker": "worker3", "block": {"side": 1, "denoising": {}}})"
+          "\nGET /v1/jobs/2/pixels?tiles=0,1\nPOST /v1/jobs/2/cancel\n"
+          R"(POST /v1/bakes {"bake": "1", "geometry_bytes": "1", "new_bytes": "1"})"),
+      copy_of(R"(POST /v1/backups/monday {"action": "MAKE", "without_pause": true}
 POST /v1/jobs/2 {"priority": 1}
 POST /v1/backups/monday {"action": "MAKE"}
 GET /v1/backups
 POST /v1/workers/worker0 {"action": "DRAIN"}
 POST /v1/jobs/2/cancel
 POST /v1/scenes/)" +
-                  sound_specimen().index.hex() + R"(/remove {"jobs": [1, 2]}
+              sound_specimen().index.hex() + R"(/remove {"jobs": [1, 2]}
 POST /v1/farm/tidy {}
 POST /v1/backups/monday {"action": "RESTORE"}
 POST /v1/backups/monday {"action": "REMOVE"})"),
-          copy_of(bake_requests()), copy_of(sequence_requests())};
+      copy_of(bake_requests()), copy_of(sequence_requests())};
 }
 
 // Changes a field of one request, or adds one of any kind that the API has.

@@ -135,6 +135,7 @@ pb::ApiResponse SmallFarm::denoise(uint32_t job) {
   request.mutable_denoise()->set_job(job);
   request.mutable_denoise()->set_worker(std::string(kDenoiser));
   request.mutable_denoise()->mutable_block()->set_side(1);
+  request.mutable_denoise()->mutable_block()->mutable_denoising();
   return insist(request, {},
                 [](const pb::ApiResponse& answer) { return !answer.pixels().empty(); });
 }

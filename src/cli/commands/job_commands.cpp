@@ -38,7 +38,7 @@ void preview(const JobOptions& options, const std::string& output,
   if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
   }
-  finishing.write(assembler.image(), output);
+  finishing.write(assembler.image(), assembler.shot(), output);
   if (is_pilot) {
     const PixelRect window = assembler.shot().window();
     return print_note("Wrote {}: the pilot picture, {}x{} at {} spp.\n", output, window.width(),

@@ -154,7 +154,7 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   ReferenceResult result = trace(frame, reference, viewer);
 
   malloc_trim(0);  // The tracers have ended, and writing needs their room.
-  options.finishing.write(result.image, output, reference.leave_room(finishing));
+  options.finishing.write(result.image, frame.shot, output, reference.leave_room(finishing));
   if (!options.stats.empty())
     write_stats(result, training, seconds_since(start), numbered(options.stats, time));
   const PixelRect window = frame.shot.window();

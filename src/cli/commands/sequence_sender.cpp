@@ -46,6 +46,7 @@ SequenceSender::SequenceSender(const SequenceOptions& options, const FramesOptio
   terms_.set_frames(frames.text());
   terms_.set_write(options.write.value());
   terms_.set_denoise(order.finishing().denoises());
+  if (terms_.denoise()) *terms_.mutable_denoising() = order.finishing().denoising();
   terms_.set_keep_scenes(options.keeps_scenes);
   frames_ = check_sequence_order(terms_);
 }

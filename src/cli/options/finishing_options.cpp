@@ -31,6 +31,14 @@ void FinishingOptions::add_to(CLI::App& command) {
       .add_flag("--denoise", denoise_,
                 "Add the layer `denoised`, which a PNG then shows. The beauty stays exact")
       ->group(kGroup);
+  const auto as_a_draft = [this] {
+    denoise_ = true;
+    denoising_.set_draft(true);
+  };
+  command
+      .add_flag_callback("--denoise-draft", as_a_draft,
+                         "Denoise in one pass: four times as fast, with a little more error")
+      ->group(kGroup);
   add_view_options_to(command);
   add_name(command, "--ocio-space", ocio_.space,
            "Convert an EXR's colours to this space of the config");
@@ -73,10 +81,11 @@ uint64_t FinishingOptions::least_bytes(const PixelRect& window) const {
   return denoise_ ? Denoiser::least_bytes(window) : 0;
 }
 
-void FinishingOptions::write(Image& image, const std::string& path, uint64_t room) const {
+void FinishingOptions::write(Image& image, const Shot& shot, const std::string& path,
+                             uint64_t room) const {
   if (denoise_ && !image.channels.contains(color_channels(kDenoisedLayer)[0])) {
     warn_unless_guided(image);
-    Denoiser::installed().denoise(image, room);
+    Denoiser::installed().denoise(image, room, DenoisePlan::of(shot, denoising_));
   }
   const std::optional<OcioTransform> transform = transform_for(path);
   if (!transform) {

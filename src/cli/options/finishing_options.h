@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "client/finishing/ocio_transform.h"
+#include "protocol/denoise.pb.h"
 
 namespace ferry {
 
@@ -25,12 +26,14 @@ class FinishingOptions {
   // The same, but for the denoiser, which a farm's workers may have instead.
   void check_colors(const std::string& path, std::optional<ColorSpace> space = {}) const;
   bool denoises() const { return denoise_; }
+  const pb::Denoising& denoising() const { return denoising_; }
   bool converts() const { return !ocio_.space.empty(); }
   void warn_unless_guided(const Image& image) const;
 
   // Finishes the image in place, and writes it as `write_image` does. It may have been denoised
   // already. The denoiser keeps within `room`, if that is `least_bytes` or more.
-  void write(Image& image, const std::string& path, uint64_t room = UINT64_MAX) const;
+  void write(Image& image, const Shot& shot, const std::string& path,
+             uint64_t room = UINT64_MAX) const;
   uint64_t least_bytes(const PixelRect& window) const;
 
  private:
@@ -42,6 +45,9 @@ class FinishingOptions {
   // exact, and needs an optional wheel. Turn it on for drafts, most of all indoors and at night.
   // See journal/fireflies.md.
   bool denoise_ = false;
+  // A draft takes a quarter of the time. It is off because it leaves 2 to 22% more error. Ask for
+  // it while lights are still being placed. See journal/denoising-on-the-farm.md.
+  pb::Denoising denoising_;
   // These show or convert an image as a studio's config does. They
   // are off, even if OCIO is set, so that a plain PNG needs no optional wheel. Give them to judge a
   // frame through a show's view, or to deliver it in another space. See journal/colour-spaces.md.

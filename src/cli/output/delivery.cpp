@@ -11,7 +11,6 @@
 #include "cli/output/progress_bar.h"
 #include "cli/output/sequence_progress.h"
 #include "client/finishing/denoiser.h"
-#include "client/finishing/farm_denoiser.h"
 #include "protocol/api/farm_report.h"
 #include "render/image/image_output.h"
 
@@ -123,57 +122,60 @@ void Delivery::await(FarmClient& farm, const FarmOption& option, uint32_t number
   }
 }
 
-// Shows the job's progress until it is done. A viewer is shown its tiles in any case.
-void Delivery::follow(FarmClient& farm, const pb::JobInfo& job, bool wants_tiles,
-                      Arrival& arrival) const {
+// A viewer is shown the job's tiles even if no file is to be written.
+void Delivery::start_assembler(FarmClient& farm, const pb::JobInfo& job, bool is_for_workers,
+                               Arrival& arrival) const {
   Viewer* viewer = display_.viewer();
-  const bool streams =
-      wants_tiles && is_exr_name(output_) && !finishing_.denoises() && !finishing_.converts();
-  arrival.streams_exr = streams;
-  std::optional<ImageAssembler>& assembler = arrival.assembler;
-  if (wants_tiles || viewer != nullptr) {
-    assembler.emplace(farm, job,
-                      ImageAssembler::Outputs{.final_exr = streams ? output_ : "",
-                                              .keeps_image = !streams || viewer != nullptr,
-                                              .viewer = viewer});
-  }
-  if (viewer != nullptr)
-    viewer->begin(output_.empty() ? fmt::format("job {}", job.job()) : output_, assembler->image());
-  JobProgress progress(job.job());
-  arrival.finished = await_job(
-      farm, job, assembler ? &*assembler : nullptr,
-      [&](const pb::JobInfo& news) { progress.show(news); },
-      output_.empty() && viewer == nullptr ? Awaited::kEnd : Awaited::kImage);
+  if (output_.empty() && viewer == nullptr) return;
+  arrival.streams_exr =
+      is_exr_name(output_) && !finishing_.converts() && (is_for_workers || !denoises());
+  const bool streams = arrival.streams_exr && !is_for_workers;
+  const bool keeps_image = viewer != nullptr || (!streams && !is_for_workers);
+  arrival.assembler.emplace(
+      farm, job,
+      ImageAssembler::Outputs{
+          .final_exr = streams ? output_ : "", .keeps_image = keeps_image, .viewer = viewer});
+  if (viewer == nullptr) return;
+  viewer->begin(output_.empty() ? fmt::format("job {}", job.job()) : output_,
+                arrival.assembler->image());
 }
 
-// Workers fail to denoise if tiles have been lost. So before it gives up on them, a client that
-// cannot take their place fetches the plain image, which waits for those tiles, and asks them once
-// more.
-void Delivery::receive(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const {
-  std::optional<FarmDenoiser> workers;
-  if (denoises()) workers.emplace(farm);
-  if (!workers || (!workers->has_workers() && Denoiser::is_installed()))
-    return follow(farm, job, !output_.empty(), arrival);
+// Shows the job's progress until it is done, and any assembler has all its tiles.
+void Delivery::follow(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const {
+  JobProgress progress(job.job());
+  ImageAssembler* assembler = arrival.assembler ? &*arrival.assembler : nullptr;
+  arrival.finished = await_job(
+      farm, job, assembler, [&](const pb::JobInfo& news) { progress.show(news); },
+      assembler == nullptr ? Awaited::kEnd : Awaited::kImage);
+}
 
-  follow(farm, job, false, arrival);
+// Workers fail to denoise if tiles have been lost. The plain image waits for those tiles, so a
+// client that cannot take the workers' place then asks them once more.
+void Delivery::receive(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const {
+  std::optional<FarmDenoiser>& workers = arrival.workers;
+  if (denoises()) workers.emplace(farm);
+  const bool is_for_workers = workers && (workers->has_workers() || !Denoiser::is_installed());
+  start_assembler(farm, job, is_for_workers, arrival);
+  if (!is_for_workers) return follow(farm, job, arrival);
+
+  DenoisedImage& denoised =
+      workers->prepare(*arrival.assembler, finishing_.denoising(), output_, arrival.streams_exr);
+  std::optional<std::string> trouble = workers->fetch(job, [&] { follow(farm, job, arrival); });
   const Clock::time_point done = arrival.finished.first_seen_done;
-  for (int tries = Denoiser::is_installed() ? 1 : 2; tries > 0; --tries) {
-    arrival.streams_exr = is_exr_name(output_) && !finishing_.converts();
-    arrival.assembler.emplace(
-        farm, job,
-        ImageAssembler::Outputs{.final_exr = arrival.streams_exr ? output_ : "",
-                                .keeps_image = !arrival.streams_exr,
-                                .is_denoised = true});
-    const std::optional<std::string> trouble = workers->fetch(job, *arrival.assembler);
-    if (!trouble) {
-      arrival.denoised_blocks = workers->blocks_denoised();
-      return finishing_.warn_unless_guided(arrival.assembler->image());
-    }
-    print_note("note: the workers could not denoise the image: {}.\n", *trouble);
-    follow(farm, look_up_job(farm, job.job()), true, arrival);
-    arrival.assembler->check_is_its_job(job);
-    arrival.finished.first_seen_done = done;
+  if (trouble && !Denoiser::is_installed()) {
+    ImageAssembler again(farm, job, {.keeps_image = false, .has_manifest = false});
+    await_job(farm, look_up_job(farm, job.job()), &again, [](const pb::JobInfo&) {});
+    trouble = workers->fetch(look_up_job(farm, job.job()), [] {});
   }
+  if (!trouble) {
+    arrival.denoised = &denoised;
+    return finishing_.warn_unless_guided(denoised.image());
+  }
+  print_note("note: the workers could not denoise the image: {}.\n", *trouble);
+  workers.reset();
+  start_assembler(farm, job, false, arrival);
+  follow(farm, look_up_job(farm, job.job()), arrival);
+  arrival.finished.first_seen_done = done;
 }
 
 // Returns false, having done nothing, if the job is a sequence.
@@ -194,10 +196,14 @@ bool Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
   receive(farm, job, arrival);
   job = std::move(arrival.finished.info);
   std::optional<ImageAssembler>& assembler = arrival.assembler;
-  if (arrival.streams_exr) {
+  DenoisedImage* const denoised = arrival.denoised;
+  if (arrival.streams_exr && denoised != nullptr) {
+    denoised->commit_exr();
+  } else if (arrival.streams_exr) {
     assembler->commit_exr();
   } else if (!output_.empty()) {
-    finishing_.write(assembler->image(), output_);
+    finishing_.write(denoised != nullptr ? denoised->image() : assembler->image(),
+                     assembler->shot(), output_);
   }
   const double fetch_seconds = seconds_since(arrival.finished.first_seen_done);
   const double traced_at = max(job.ended_at(), job.nearly_done_at());  // It may await the store.
@@ -207,7 +213,8 @@ bool Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
   if (!stats_.empty()) {
     nlohmann::ordered_json stats = {
         {"job", number}, {"wall_s", wall_seconds}, {"last_fetch_s", fetch_seconds}};
-    if (denoises()) stats["blocks_denoised_by_workers"] = arrival.denoised_blocks;
+    if (denoises())
+      stats["blocks_denoised_by_workers"] = denoised != nullptr ? denoised->blocks().count() : 0;
     stats.update(job_figures(with_latest_counters(farm, job), wall_seconds));
     write_file_atomically(stats_, bytes_of(stats.dump(2) + "\n"));
   }

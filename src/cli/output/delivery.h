@@ -4,6 +4,7 @@
 #include "cli/options/farm_option.h"
 #include "cli/options/finishing_options.h"
 #include "cli/options/output_names.h"
+#include "client/finishing/farm_denoiser.h"
 #include "client/jobs.h"
 
 namespace ferry {
@@ -35,12 +36,15 @@ class Delivery {
   struct Arrival {
     FinishedJob finished;
     std::optional<ImageAssembler> assembler;
+    std::optional<FarmDenoiser> workers;
+    DenoisedImage* denoised = nullptr;  // If the workers have denoised it.
     bool streams_exr = false;
-    uint32_t denoised_blocks = 0;  // By the workers.
   };
 
   bool denoises() const { return finishing_.denoises() && !output_.empty(); }
-  void follow(FarmClient& farm, const pb::JobInfo& job, bool wants_tiles, Arrival& arrival) const;
+  void start_assembler(FarmClient& farm, const pb::JobInfo& job, bool is_for_workers,
+                       Arrival& arrival) const;
+  void follow(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const;
   void receive(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const;
   bool deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
                std::optional<FarmClient::Clock::time_point> submitted) const;

@@ -21,45 +21,30 @@ namespace {
 // A block takes a second or two.
 constexpr unsigned kMostSeconds = 120;
 
-pb::Response denoise_block(const pb::DenoiseInput& input) {
+pb::Response denoise_block(pb::DenoiseInput& input) {
   const Shot shot = parse_recorded_shot(input.bare_shot(), "the shot of a block");
-  const DenoiseBlocks blocks(shot, input.block().side());
+  const DenoiseBlocks blocks(shot, input.block());
+  const uint32_t block = input.block().number();
   const TileGrid tiles = film_tiles(shot.window());
-  const PixelRect surroundings = blocks.surroundings(input.block().number());
-  std::vector<uint32_t> missing = blocks.tiles_in(surroundings);
-  const PixelRect first = tiles.rect(missing.front());
-  const PixelRect last = tiles.rect(missing.back());
-  const Image header = image_header(shot, {});
-  std::map<uint32_t, const pb::TilePixels*> own;
-  for (const uint32_t tile : blocks.tiles_in(blocks.rect(input.block().number()))) own[tile];
-  const auto with_every_channel = [&](const pb::TilePixels& pixels) {
-    Image tile = header.blank(tiles.rect(pixels.tile()));
-    decompress_exr_tile(bytes_of(pixels.data()), tile.window, tile);
-    return tile;
-  };
-
-  Image image = denoiser_inputs(header).blank({first.x0, first.y0, last.x1, last.y1});
+  Image image = image_header(shot, {});
+  image.keep_only(blocks.plan().inputs(image));
+  image = image.blank(blocks.surroundings(block));
+  std::vector<uint32_t> missing = blocks.tiles_read_by(block);
   for (const pb::TilePixels& pixels : input.pixels()) {
-    if (std::erase(missing, pixels.tile()) == 0) continue;
-    if (own.contains(pixels.tile())) {
-      own[pixels.tile()] = &pixels;
-      paste(with_every_channel(pixels), image);
-    } else {
+    if (std::erase(missing, pixels.tile()) > 0)
       decompress_exr_tile(bytes_of(pixels.data()), tiles.rect(pixels.tile()), image);
-    }
   }
   if (!missing.empty()) throw BadInput("the block lacks tile {}", missing.front());
-  image = cropped(image, surroundings);
-  give_back_free_memory();
-  Denoiser::installed().denoise_part(image, shot.window(), input.block().exposure());
+  input.mutable_pixels()->DeleteSubrange(0, input.pixels_size());
+  image.half_channels.clear();  // The client rounds the sum of the pieces.
+  Denoiser::installed().denoise_part(image, shot.window(), blocks.plan());
 
   pb::Response response;
-  const ChannelTriple layer = color_channels(kDenoisedLayer);
-  for (const auto& [number, pixels] : own) {
-    Image tile = with_every_channel(*pixels);
-    tile.add_denoised_layer();
-    tile.set_colors(layer, cropped(image, tile.window).colors(layer));
-    *response.add_pixels() = tile_pixels({input.job(), number, shot.samples}, tile);
+  for (const uint32_t tile : blocks.tiles_of(block)) {
+    Image piece = blocks.blank_piece(block, tile);
+    paste(image, piece);
+    blocks.fade(block, piece);
+    *response.add_pixels() = tile_pixels({input.job(), tile, shot.samples}, piece);
   }
   return response;
 }

@@ -11,7 +11,7 @@ namespace ferry {
 // `ferry` with this as its one argument is that process.
 inline constexpr std::string_view kDenoiseBlockArgument = "--denoise-block";
 
-// The response has the block's tiles with the layer `denoised`, or an error.
+// The response has the block's pieces, in the order of their tiles, or an error.
 std::future<pb::Response> denoise_in_a_process(pb::DenoiseInput input);
 // What that process does. Its standard input and output are files.
 void denoise_block_from_standard_input();

@@ -3,7 +3,6 @@
 #include <tbb/task_arena.h>
 
 #include "base/error.h"
-#include "base/math/elementary.h"
 #include "base/system/installation.h"
 #include "base/system/shared_library.h"
 #include "base/units.h"
@@ -88,10 +87,11 @@ struct Denoiser::Library {
     return device;
   }
 
-  // The first input is denoised in place. Any others guide it, and must have no noise themselves.
+  // The first input is denoised in place. Any others guide it, and unless it is a draft they must
+  // have no noise themselves.
   // Each has rows of `width` pixels, of which only `window` counts.
   void run_filter(Handle device, uint32_t width, const PixelRect& window,
-                  const std::vector<Input>& inputs, uint64_t scratch, float exposure = 0) const {
+                  const std::vector<Input>& inputs, uint64_t scratch, bool is_draft) const {
     const Owner filter(new_filter(device, "RT"), release_filter);
     check(device);
     const auto bind = [&](const char* role, std::vector<Rgb>& pixels) {
@@ -101,10 +101,10 @@ struct Denoiser::Library {
     for (const Input& input : inputs) bind(input.role, *input.pixels);
     bind("output", *inputs.front().pixels);
     set_filter_bool(filter.get(), "hdr", inputs.front().role == kColor);
-    set_filter_bool(filter.get(), "cleanAux", inputs.size() > 1);
+    set_filter_bool(filter.get(), "cleanAux", inputs.size() > 1 && !is_draft);
     set_filter_int(filter.get(), "maxMemoryMB", static_cast<int>(scratch / kMegabyte));
-    if (inputs.front().role != kColor) set_filter_int(filter.get(), "quality", kBalancedQuality);
-    if (exposure > 0) set_filter_float(filter.get(), "inputScale", exposure);
+    if (inputs.front().role != kColor || is_draft)
+      set_filter_int(filter.get(), "quality", kBalancedQuality);
     commit_filter(filter.get());
     execute_filter(filter.get());
     check(device);
@@ -122,7 +122,6 @@ struct Denoiser::Library {
       code, "oidnSetSharedFilterImage"};
   Function<void(Handle, const char*, int)> set_filter_int{code, "oidnSetFilterInt"};
   Function<void(Handle, const char*, bool)> set_filter_bool{code, "oidnSetFilterBool"};
-  Function<void(Handle, const char*, float)> set_filter_float{code, "oidnSetFilterFloat"};
   Function<void(Handle)> commit_filter{code, "oidnCommitFilter"};
   Function<void(Handle)> execute_filter{code, "oidnExecuteFilter"};
   Function<void(Handle)> release_filter{code, "oidnReleaseFilter"};
@@ -141,21 +140,6 @@ Denoiser Denoiser::installed() {
   return Denoiser(wheel_packages("denoiser") / "pyoidn/oidn/lib/libOpenImageDenoise.so.2");
 }
 
-// It takes the geometric mean of the parts that are not black to middle grey.
-float Denoiser::exposure_for(std::span<const Image> parts) {
-  float stops = 0;
-  float lit = 0;
-  for (const Image& part : parts) {
-    float mean = 0;
-    for (const Rgb color : part.colors(color_channels("")))
-      mean += luminance(color) / static_cast<float>(part.window.area());
-    if (!(mean > 1e-8f)) continue;
-    stops += elementary::log2(mean);
-    ++lit;
-  }
-  return lit > 0 ? 0.18f / elementary::exp2(stops / lit) : 1;
-}
-
 bool Denoiser::has_guides(const Image& image) {
   return image.channels.contains("albedo.R") && image.channels.contains(image.guiding_normals()[0]);
 }
@@ -168,7 +152,7 @@ uint64_t Denoiser::least_bytes(const PixelRect& window) {
 
 // The guides are noisy too, at edges and out of focus. Denoising them first takes a tenth off the
 // error.
-void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure,
+void Denoiser::denoise_part(Image& image, const PixelRect& whole, const DenoisePlan& plan,
                             uint64_t room) const {
   const uint64_t scratch =
       clamp(room - min(room, bytes_beside_scratch(image.window)), kMegabyte, kMostScratch);
@@ -180,7 +164,7 @@ void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure
   const uint32_t top = margin(&PixelRect::y0);
   const PixelRect own{left, top, left + image.window.width(), top + image.window.height()};
   const PixelRect padded{0, 0, own.x1 + margin(&PixelRect::x1), own.y1 + margin(&PixelRect::y1)};
-  // The last pixels before a cut matter so little that their guides may stay noisy.
+  // The guides are poor in the last pixels before a cut, so the colour leaves those out.
   const PixelRect guided{kMargin - left, kMargin - top,
                          padded.x1 + margin(&PixelRect::x1) - kMargin,
                          padded.y1 + margin(&PixelRect::y1) - kMargin};
@@ -195,13 +179,15 @@ void Denoiser::denoise_part(Image& image, const PixelRect& whole, float exposure
     albedo = read(color_channels("albedo"));
     normal = read(image.guiding_normals());
     for (const Input& guide : {Input{"albedo", &albedo}, Input{"normal", &normal}}) {
-      library_->run_filter(device.get(), padded.width(), guided, {guide}, scratch);
+      if (!plan.is_draft)
+        library_->run_filter(device.get(), padded.width(), padded, {guide}, scratch, false);
       inputs.push_back(guide);
     }
   }
-  library_->run_filter(device.get(), padded.width(), padded, inputs, scratch, exposure);
+  library_->run_filter(device.get(), padded.width(), plan.is_draft ? padded : guided, inputs,
+                       scratch, plan.is_draft);
 
-  image.add_denoised_layer();
+  plan.add_outputs(image);
   image.set_colors(color_channels(kDenoisedLayer), reframed(color, padded, own));
   image.round_halves(image.window);
 }

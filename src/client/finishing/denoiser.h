@@ -3,7 +3,7 @@
 #include <filesystem>
 #include <memory>
 
-#include "render/image/image.h"
+#include "protocol/denoise_plan.h"
 
 namespace ferry {
 
@@ -23,15 +23,15 @@ class Denoiser {
   // What it takes for such an image, with the new layer, if it works in its smallest tiles.
   static uint64_t least_bytes(const PixelRect& window);
 
-  // Adds the layer `denoised`. It uses as many threads as the caller may, and takes no more than
+  // Adds the plan's layers. It uses as many threads as the caller may, and takes no more than
   // `room`, or than `least_bytes`. Throws Failure.
-  void denoise(Image& image, uint64_t room) const { denoise_part(image, image.window, 0, room); }
+  void denoise(Image& image, uint64_t room, const DenoisePlan& plan = {}) const {
+    denoise_part(image, image.window, plan, room);
+  }
   // The same, for an image that has only a part of the window `whole`. Its pixels are poor where it
-  // was cut. All parts must have one exposure; with zero, each has its own.
-  void denoise_part(Image& image, const PixelRect& whole, float exposure,
+  // was cut.
+  void denoise_part(Image& image, const PixelRect& whole, const DenoisePlan& plan,
                     uint64_t room = UINT64_MAX) const;
-  // What the library would choose, from some small parts of an image.
-  static float exposure_for(std::span<const Image> parts);
 
  private:
   struct Library;

@@ -33,31 +33,39 @@ void fetch_all_tiles(FarmClient& farm, pb::JobInfo job, ImageAssembler& assemble
 void make_image_file(FarmClient& farm, const pb::JobInfo& job, const Outputs::Target& target,
                      const std::filesystem::path& draft, std::mutex& one_whole_image) {
   const bool is_exr = is_exr_name(target.path);
+  const Shot shot = parse_recorded_shot(job.bare_shot(), "its shot");
   std::optional<FarmDenoiser> workers;
-  if (target.denoises) workers.emplace(farm);
-  const bool denoises_here = workers && !workers->has_workers();
-  if (denoises_here &&
-      bytes_to_finish(parse_recorded_shot(job.bare_shot(), "its shot"), true) > kMostBytesToFinish)
+  if (target.denoising) workers.emplace(farm);
+  if (workers && !workers->has_workers()) workers.reset();
+  const bool denoises_here = target.denoising && !workers;
+  if (denoises_here && bytes_to_finish(shot, target.denoising) > kMostBytesToFinish)
     throw Failure("no worker that is up can denoise it, and it is too large for the leader");
   const bool streams = is_exr && !denoises_here;
   std::unique_lock lock(one_whole_image, std::defer_lock);
   if (!streams) lock.lock();
 
-  ImageAssembler::Outputs outputs{.final_exr = streams ? draft.string() : "",
-                                  .keeps_image = !streams,
-                                  .is_denoised = workers && !denoises_here};
+  ImageAssembler::Outputs outputs{.final_exr = streams && !workers ? draft.string() : "",
+                                  .keeps_image = !streams && !workers};
   outputs.attributes[kHallmarkAttribute] = blank_hallmark(target.recipe);
   ImageAssembler assembler(farm, job, outputs);
-  if (!outputs.is_denoised) {
-    fetch_all_tiles(farm, job, assembler);
-  } else if (const std::optional<std::string> trouble = workers->fetch(job, assembler)) {
-    throw Failure("the workers could not denoise it: {}", *trouble);
+  const auto fetch_plain = [&] { fetch_all_tiles(farm, job, assembler); };
+  Image* image = &assembler.image();
+  if (workers) {
+    DenoisedImage& denoised = workers->prepare(assembler, *target.denoising, draft, streams);
+    if (const std::optional<std::string> trouble = workers->fetch(job, fetch_plain))
+      throw Failure("the workers could not denoise it: {}", *trouble);
+    if (streams) return denoised.commit_exr();
+    image = &denoised.image();
+  } else {
+    fetch_plain();
+    if (streams) return assembler.commit_exr();
   }
-  if (streams) return assembler.commit_exr();
-  Image& image = assembler.image();
-  if (denoises_here) Denoiser::installed().denoise(image, kMostBytesToFinish);
-  if (is_exr) return write_exr(image, draft);
-  write_file_atomically(draft, encode_png(image, tone_mapped(image)));
+  if (denoises_here) {
+    Denoiser::installed().denoise(*image, kMostBytesToFinish,
+                                  DenoisePlan::of(shot, *target.denoising));
+  }
+  if (is_exr) return write_exr(*image, draft);
+  write_file_atomically(draft, encode_png(*image, tone_mapped(*image)));
 }
 
 }  // namespace

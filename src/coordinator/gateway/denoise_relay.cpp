@@ -17,6 +17,7 @@ void ask_worker(GatewayContext& context, const pb::DenoiseRequest& request, pb::
   call.mutable_denoise()->mutable_block()->DiscardUnknownFields();
   call.mutable_denoise()->mutable_tiles()->Swap(found.mutable_tiles());
   call.mutable_denoise()->set_only_begin(request.only_begin());
+  call.mutable_denoise()->set_first_tile(request.first_tile());
   const auto hear = [reply, name = request.worker()](pb::Response answer) {
     if (!answer.error().empty()) throw Failure("worker {}: {}", name, answer.error());
     pb::ApiResponse response;
@@ -29,15 +30,14 @@ void ask_worker(GatewayContext& context, const pb::DenoiseRequest& request, pb::
 }  // namespace
 
 void relay_denoise(GatewayContext& context, const pb::DenoiseRequest& request, const Reply& reply) {
-  if (!(request.block().exposure() >= 0 && request.block().exposure() < kInfinity))
-    throw BadInput("the exposure must be finite, and not negative");
+  // A client of 0.2.0 would take the pieces for whole tiles. Once refused, it denoises by itself.
+  if (!request.block().has_denoising()) throw BadInput("the block needs its `denoising`");
   pb::GatewayQuery query;
   query.mutable_locate_tiles()->set_job(request.job());
   context.ask_leader(query, reply, [&context, query, request, reply](const pb::GatewayAnswer& job) {
     const Shot shot = parse_recorded_shot(job.tiles().bare_shot(), "a job's shot");
-    const DenoiseBlocks blocks(shot, request.block().side());
     const std::vector<uint32_t> tiles =
-        blocks.tiles_in(blocks.surroundings(request.block().number()));
+        DenoiseBlocks(shot, request.block()).tiles_read_by(request.block().number());
     pb::GatewayQuery places = query;
     places.mutable_locate_tiles()->mutable_tiles()->Add(tiles.begin(), tiles.end());
     places.mutable_locate_tiles()->set_worker(request.worker());

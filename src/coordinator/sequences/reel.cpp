@@ -52,7 +52,8 @@ Shot shot_at(const std::string& json, int frame, const pb::SequenceOrder& order,
   }
   if (order.denoise()) shot.aovs.albedo = shot.aovs.normal = true;
   check_names(shot, index.names());
-  if (!is_exr_name(order.write()) && bytes_to_finish(shot, order.denoise()) > kMostBytesToFinish) {
+  const uint64_t bytes = bytes_to_finish(shot, denoising_of(order));
+  if (!is_exr_name(order.write()) && bytes > kMostBytesToFinish) {
     throw BadInput("{}: the farm makes no PNG of so many pixels and layers; write an EXR",
                    order.write());
   }

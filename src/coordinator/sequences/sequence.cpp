@@ -218,10 +218,10 @@ void Sequence::start_again(Frame& frame) {
 
 Outputs::Target Sequence::target_of(uint32_t place, const pb::JobRecord& job,
                                     uint64_t kernel) const {
-  const bool denoises = intended_.order().denoise();
-  const std::string recipe =
-      fmt::format("{} {} {:016x} {}", job.scene(), job.shot().id(), kernel, denoises);
-  return {path_of(place), BlobId::of(bytes_of(recipe)), denoises};
+  const pb::SequenceOrder& order = intended_.order();
+  const std::string recipe = fmt::format("{} {} {:016x} {}{}", job.scene(), job.shot().id(), kernel,
+                                         order.denoise(), order.denoising().SerializeAsString());
+  return {path_of(place), BlobId::of(bytes_of(recipe)), denoising_of(order)};
 }
 
 void Sequence::read(uint32_t place) {

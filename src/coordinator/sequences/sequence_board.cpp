@@ -51,6 +51,9 @@ pb::SequenceOrder terms_of(const pb::SequenceOrder& order) {
   terms.set_frames(order.frames());
   terms.set_write(order.write());
   terms.set_denoise(order.denoise());
+  terms.mutable_denoising()->CopyFrom(order.denoising());
+  terms.DiscardUnknownFields();
+  if (terms.denoising().ByteSizeLong() == 0) terms.clear_denoising();
   terms.set_keep_scenes(order.keep_scenes());
   return terms;
 }

@@ -1,63 +1,61 @@
 // Has the workers denoise a finished job, block by block, as they do for `ferry wait --denoise`.
-// See docs/protocol.md.
+// See docs/protocol/data.md.
 
 import {Refusal, ask, bytesOf, inLanes, lookAtFarm, sleep} from './api.js';
 import {fetchPart, save} from './download.js';
-import {addLayer, join, makeTiled, partOfTile} from './exr.js';
-import {Film, MOST_STEP, TILE_SIDE} from './film.js';
+import {addLayer, channelsOf, join, makeTiled, partOfTile} from './exr.js';
+import {packRows, rowOfFloats, unpackRows} from './exr_tile.js';
+import {TILE_SIDE} from './film.js';
 
 // These two are those of protocol/denoise_blocks.h.
-const MOST_SIDE = 7;
-const MOST_BLOCK_BYTES = 4 << 20;
+const SIDE = 7;
+const FADE = 16;
 const LANES = 4;  // A browser opens six connections.
+const TILES_AT_ONCE = 16;
 const MOST_VAIN_ROUNDS = 2;
 const LONGEST_BLOCK_MS = 60000;
 const POLL_MS = 100;
-const ACROSS = 8;
+const DENOISED = ['B', 'G', 'R'].map((letter) => ({name: `denoised.${letter}`, bytes: 4}));
 
-// Blocks that differ in it would have a seam. It takes a lattice of tiles to middle grey.
-async function exposureOf(job, grid, signal) {
-  const middles = (count) => Array.from({length: ACROSS}, (_, i) => Math.floor((i + 0.5) * count / ACROSS));
-  const tiles = middles(grid.rows).flatMap((row) => middles(grid.columns).map((column) => row * grid.columns + column));
-  const film = new Film('beauty');
-  await film.catchUp(job, [...new Set(tiles)], MOST_STEP, signal, () => {});
-  const brightness = ({values}) => values.reduce((sum, value, i) => sum + value * [0.2126, 0.7152, 0.0722][i % 3], 0) * 3 / values.length;
-  const holdup = film.holdup(job, tiles, MOST_STEP);
-  if (holdup) throw new Refusal({message: holdup});
-  const stops = tiles.map((tile) => brightness(film.toShow(tile))).filter((mean) => mean > 1e-8).map(Math.log2);
-  return stops.length > 0 ? 0.18 / 2 ** (stops.reduce((sum, one) => sum + one) / stops.length) : 1;
+// The pixels that a block's result covers, and the tiles of which it therefore has a piece.
+function reachOf(block, grid) {
+  const across = Math.ceil(grid.columns / SIDE);
+  const span = (place, most) => [Math.max(0, place * SIDE * TILE_SIDE - FADE), Math.min(most, (place + 1) * SIDE * TILE_SIDE + FADE)];
+  const [[x0, x1], [y0, y1]] = [span(block % across, grid.width), span(Math.floor(block / across), grid.height)];
+  const tiles = [];
+  for (let row = Math.floor(y0 / TILE_SIDE); row * TILE_SIDE < y1; ++row) {
+    for (let column = Math.floor(x0 / TILE_SIDE); column * TILE_SIDE < x1; ++column) tiles.push(row * grid.columns + column);
+  }
+  return {x0, y0, x1, y1, tiles};
 }
 
-async function fetchBlock(job, worker, block, signal) {
+async function fetchBlock(job, worker, number, tiles, signal) {
+  const pieces = [];
+  const block = {number, side: SIDE, denoising: {}};
   for (const end = performance.now() + LONGEST_BLOCK_MS; performance.now() < end; await sleep(POLL_MS)) {
-    const {pixels = []} = await ask(`/v1/jobs/${job.job}/denoise`, signal, {body: {worker, block}});
-    if (pixels.length > 0) return pixels;
+    const {pixels = []} = await ask(`/v1/jobs/${job.job}/denoise`, signal, {body: {worker, block, first_tile: tiles[pieces.length]}});
+    if (pieces.push(...pixels) === tiles.length) return pieces;
   }
   throw new Refusal({message: `worker ${worker} is too busy`});
 }
 
-// As `download`. The blocks of a worker that fails go to the others.
-export async function downloadDenoised(job, grid, signal, onProgress) {
-  const {header} = await fetchPart(`/v1/jobs/${job.job}/bands/0?most_rows=1`, signal, (holdup) => onProgress({share: 0, holdup}));
-  makeTiled(header, TILE_SIDE);
-  const tileBytes = 4 * addLayer(header, 'denoised') * TILE_SIDE ** 2;
-  const side = Math.max(1, Math.min(MOST_SIDE, Math.floor(Math.sqrt(MOST_BLOCK_BYTES / tileBytes))));
-  const blocks = Math.ceil(grid.columns / side) * Math.ceil(grid.rows / side);
-  const exposure = blocks > 1 ? await exposureOf(job, grid, signal) : 0;
-
+// Returns each tile's pieces. The blocks of a worker that fails go to the others.
+async function fetchPieces(job, grid, signal, onShare) {
+  const blocks = Math.ceil(grid.columns / SIDE) * Math.ceil(grid.rows / SIDE);
   const left = [...Array(blocks).keys()];
-  const parts = [];
+  const pieces = Array.from({length: grid.columns * grid.rows}, () => []);
   let done = 0;
   let trouble = 'no worker has the denoiser and the memory for it';
   const workWith = async (worker) => {
-    for (let number; (number = left.shift()) !== undefined; onProgress({share: ++done / blocks})) {
+    for (let block; (block = left.shift()) !== undefined; onShare(++done / blocks)) {
+      const reach = reachOf(block, grid);
       try {
-        for (const {tile, data} of await fetchBlock(job, worker, {number, side, exposure}, signal)) {
-          parts[tile] = partOfTile(tile % grid.columns, Math.floor(tile / grid.columns), bytesOf(data));
+        for (const {tile, data} of await fetchBlock(job, worker, block, reach.tiles, signal)) {
+          pieces[tile].push({block, reach, data: bytesOf(data)});
         }
       } catch (error) {
         if (!(error instanceof Refusal)) throw error;
-        left.push(number);
+        left.push(block);
         trouble = error.message;
         return;
       }
@@ -72,5 +70,46 @@ export async function downloadDenoised(job, grid, signal, onProgress) {
     await inLanes(able.map((one) => one.name), LANES, workWith);
     if (done === before) ++vainRounds;
   }
+  return pieces;
+}
+
+// The data of a plain tile, with the sum of its pieces as the layer `denoised`.
+async function withPieces(data, {x, y, width, height}, pieces, channels) {
+  const rows = await unpackRows(data, channels.filter(({name}) => !name.startsWith('denoised.')), width, height);
+  const sums = rows.map(() => DENOISED.map(() => new Float32Array(width)));
+  for (const {reach, data: packed} of pieces.sort((one, other) => one.block - other.block)) {
+    const [left, top] = [Math.max(0, reach.x0 - x), Math.max(0, reach.y0 - y)];
+    const piece = await unpackRows(packed, DENOISED, Math.min(width, reach.x1 - x) - left, Math.min(height, reach.y1 - y) - top);
+    piece.forEach((row, i) => DENOISED.forEach(({name}, channel) => {
+      new Float32Array(row.get(name).buffer).forEach((value, column) => { sums[top + i][channel][left + column] += value; });
+    }));
+  }
+  const {bytes} = channels.find(({name}) => name === 'R');
+  rows.forEach((row, i) => DENOISED.forEach(({name}, channel) => row.set(name, rowOfFloats(sums[i][channel], bytes))));
+  return packRows(rows, channels);
+}
+
+// As `download`.
+export async function downloadDenoised(job, grid, signal, onProgress) {
+  const {header} = await fetchPart(`/v1/jobs/${job.job}/bands/0?most_rows=1`, signal, (holdup) => onProgress({share: 0, holdup}));
+  makeTiled(header, TILE_SIDE);
+  addLayer(header, 'denoised');
+  const channels = channelsOf(header);
+  const pieces = await fetchPieces(job, grid, signal, (share) => onProgress({share: share / 2}));
+
+  const tiles = [...pieces.keys()];
+  const batches = tiles.filter((tile) => tile % TILES_AT_ONCE === 0).map((first) => tiles.slice(first, first + TILES_AT_ONCE));
+  const parts = [];
+  let done = 0;
+  await inLanes(batches, LANES, async (batch) => {
+    const {pixels = []} = await ask(`/v1/jobs/${job.job}/pixels?tiles=${batch}`, signal);
+    if (pixels.length < batch.length) throw new Refusal({message: 'some tiles did not arrive'});
+    for (const {tile, data} of pixels) {
+      const whole = await withPieces(bytesOf(data), grid.rect(tile), pieces[tile], channels);
+      parts[tile] = partOfTile(tile % grid.columns, Math.floor(tile / grid.columns), whole);
+      pieces[tile] = null;
+    }
+    onProgress({share: 0.5 + ++done / batches.length / 2});
+  });
   save(join(header, grid.height, parts), `job-${job.job}-denoised.exr`);
 }

@@ -4,6 +4,7 @@
 const FLAGS_AT = 5;
 const TILED = 2;
 const ZIP = 3;
+const HALF = 1;
 const CHANNEL_BYTES = 16;  // After its name.
 
 const encode = (text) => new TextEncoder().encode(text);
@@ -52,18 +53,28 @@ export function join({opening, attributes}, height, parts) {
   return new Blob([header, BigUint64Array.from(table), ...parts.map((part) => part.chunks)]);
 }
 
-// Adds a layer of colour whose channels are like the beauty's. Returns how many channels there now are.
-export function addLayer({attributes}, layer) {
-  const list = attributes.get('channels');
-  const channels = new Map();
-  for (let at = 0; list.value[at] !== 0;) {
-    const [name, after] = wordAt(list.value, at);
+// What follows each channel's name in the header.
+function channelRecords({attributes}) {
+  const list = attributes.get('channels').value;
+  const records = new Map();
+  for (let at = 0; list[at] !== 0;) {
+    const [name, after] = wordAt(list, at);
     at = after + CHANNEL_BYTES;
-    channels.set(name, list.value.subarray(after, at));
+    records.set(name, list.subarray(after, at));
   }
+  return records;
+}
+
+export function channelsOf(header) {
+  return [...channelRecords(header)].map(([name, record]) => ({name, bytes: record[0] === HALF ? 2 : 4}));
+}
+
+// Adds a layer of colour whose channels are like the beauty's.
+export function addLayer(header, layer) {
+  const channels = channelRecords(header);
   for (const name of 'RGB') channels.set(`${layer}.${name}`, channels.get(name));
-  list.value = concat([...[...channels.keys()].sort().flatMap((name) => [encode(`${name}\0`), channels.get(name)]), [0]]);
-  return channels.size;
+  const records = [...channels.keys()].sort().flatMap((name) => [encode(`${name}\0`), channels.get(name)]);
+  header.attributes.get('channels').value = concat([...records, [0]]);
 }
 
 // For tiles as the API gives them, in rows.

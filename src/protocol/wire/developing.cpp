@@ -45,11 +45,10 @@ pb::Response as_proofs(std::span<const TileStore::State> states, const pb::Proof
 pb::Response as_pixels(std::span<const TileStore::State> states, const pb::ReadTiles& request) {
   const Shot shot = parse_recorded_shot(request.pixels_of_shot(), "the shot of some tiles");
   TilePixelsEncoder encoder(shot);
+  const std::set<std::string> only(request.only_channels().begin(), request.only_channels().end());
   pb::Response response;
   for_each_tile(states, shot, [&](const TileStateName& name, const TileSums& sums) {
-    const bool is_surrounding = std::ranges::count(request.surrounding_tiles(), name.tile) > 0;
-    *response.add_pixels() =
-        is_surrounding ? encoder.encode_for_denoiser(name, sums) : encoder.encode(name, sums);
+    *response.add_pixels() = encoder.encode(name, sums, only);
   });
   return response;
 }

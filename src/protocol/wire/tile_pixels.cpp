@@ -16,30 +16,16 @@ uint64_t checksum_of(const pb::TilePixels& pixels, uint32_t job) {
 TilePixelsEncoder::TilePixelsEncoder(const Shot& shot)
     : layout_(shot), tile_(image_header(shot, {})) {}
 
-pb::TilePixels TilePixelsEncoder::encode(const TileStateName& name, const TileSums& sums) {
-  return tile_pixels(name, developed(name, sums));
-}
-
-pb::TilePixels TilePixelsEncoder::encode_for_denoiser(const TileStateName& name,
-                                                      const TileSums& sums) {
-  return tile_pixels(name, denoiser_inputs(developed(name, sums)));
-}
-
-const Image& TilePixelsEncoder::developed(const TileStateName& name, const TileSums& sums) {
+pb::TilePixels TilePixelsEncoder::encode(const TileStateName& name, const TileSums& sums,
+                                         const std::set<std::string>& only_channels) {
   tile_.window = sums.rect();
   tile_.allocate();
   develop(layout_, sums, name.samples, tile_);
-  return tile_;
-}
-
-Image denoiser_inputs(Image image) {
-  std::set<std::string> read;
-  for (const ChannelTriple& layer :
-       {color_channels(""), color_channels("albedo"), image.guiding_normals()})
-    read.insert(layer.begin(), layer.end());
-  std::erase_if(image.channels, [&](const auto& entry) { return !read.contains(entry.first); });
-  std::erase_if(image.half_channels, [&](const std::string& name) { return !read.contains(name); });
-  return image;
+  if (only_channels.empty()) return tile_pixels(name, tile_);
+  Image some = tile_;
+  some.keep_only(only_channels);
+  if (some.channels.empty()) throw BadInput("the image has none of those channels");
+  return tile_pixels(name, some);
 }
 
 pb::TilePixels tile_pixels(const TileStateName& name, const Image& tile) {

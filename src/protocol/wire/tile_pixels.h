@@ -11,20 +11,14 @@ class TilePixelsEncoder {
  public:
   explicit TilePixelsEncoder(const Shot& shot);
 
-  // `sums` must be the state that `name` names.
-  pb::TilePixels encode(const TileStateName& name, const TileSums& sums);
-  // The same, with only the channels of `denoiser_inputs`.
-  pb::TilePixels encode_for_denoiser(const TileStateName& name, const TileSums& sums);
+  // `sums` must be the state that `name` names. If any channels are given, it has no others.
+  pb::TilePixels encode(const TileStateName& name, const TileSums& sums,
+                        const std::set<std::string>& only_channels = {});
 
  private:
-  const Image& developed(const TileStateName& name, const TileSums& sums);
-
   const FilmLayout layout_;
   Image tile_;
 };
-
-// The image with only its colour, and its albedo and normals if it has those.
-Image denoiser_inputs(Image image);
 
 // For a tile that has been developed already.
 pb::TilePixels tile_pixels(const TileStateName& name, const Image& tile);

@@ -145,6 +145,18 @@ void add_color_space(const ColorSpaceFacts& space, Imf::Header& header) {
   Imf::addChromaticities(header, {{xy[0], xy[1]}, {xy[2], xy[3]}, {xy[4], xy[5]}, {xy[6], xy[7]}});
 }
 
+Imf::IntAttribute attribute_of(int number) { return number; }
+Imf::FloatAttribute attribute_of(float number) { return number; }
+Imf::StringAttribute attribute_of(const std::string& text) { return text; }
+Imf::RationalAttribute attribute_of(Ratio ratio) {
+  return Imf::Rational(ratio.first, ratio.second);
+}
+Imf::M44fAttribute attribute_of(const Matrix44& values) {
+  Imath::M44f matrix;
+  for (int i = 0; i < 16; ++i) matrix[i / 4][i % 4] = values[i];
+  return matrix;
+}
+
 Imf::Header header_of(const Image& image) {
   Imf::Header header(box_of({0, 0, image.width, image.height}),
                      box_of(image.window, image.overscan), image.pixel_aspect);
@@ -156,11 +168,8 @@ Imf::Header header_of(const Image& image) {
         name, Imf::Channel(image.half_channels.contains(name) ? Imf::HALF : Imf::FLOAT));
   }
   for (const auto& [name, value] : image.attributes) {
-    if (const int* number = std::get_if<int>(&value)) {
-      header.insert(name, Imf::IntAttribute(*number));
-    } else {
-      header.insert(name, Imf::StringAttribute(std::get<std::string>(value)));
-    }
+    std::visit([&header, &key = name](const auto& one) { header.insert(key, attribute_of(one)); },
+               value);
   }
   return header;
 }

@@ -16,7 +16,7 @@ ChannelTriple color_channels(std::string_view layer) {
 Image Image::blank(const PixelRect& other_window) const {
   Image image{width,         height,       other_window,        overscan,
               color_space,   converted_to, has_transparent_sky, {},
-              half_channels, attributes,   pixel_aspect};
+              half_channels, attributes,   pixel_aspect,        exr};
   for (const auto& [name, values] : channels) image.channels[name].resize(other_window.area());
   return image;
 }
@@ -62,11 +62,9 @@ ChannelTriple Image::guiding_normals() const {
   return {layer + ".X", layer + ".Y", layer + ".Z"};
 }
 
-void Image::add_denoised_layer() {
-  for (const std::string& name : color_channels(kDenoisedLayer)) {
-    channels.try_emplace(name);
-    if (half_channels.contains("R")) half_channels.insert(name);
-  }
+void Image::keep_only(const std::set<std::string>& names) {
+  std::erase_if(channels, [&](const auto& entry) { return !names.contains(entry.first); });
+  std::erase_if(half_channels, [&](const std::string& name) { return !names.contains(name); });
 }
 
 bool Image::remove_layer(std::string_view layer) {
@@ -76,10 +74,14 @@ bool Image::remove_layer(std::string_view layer) {
          0;
 }
 
+PixelRect intersection(const PixelRect& one, const PixelRect& other) {
+  const PixelRect shared{max(one.x0, other.x0), max(one.y0, other.y0), min(one.x1, other.x1),
+                         min(one.y1, other.y1)};
+  return shared.x0 < shared.x1 && shared.y0 < shared.y1 ? shared : PixelRect{};
+}
+
 void paste(const Image& from, Image& to) {
-  const PixelRect shared{max(from.window.x0, to.window.x0), max(from.window.y0, to.window.y0),
-                         min(from.window.x1, to.window.x1), min(from.window.y1, to.window.y1)};
-  if (shared.x0 >= shared.x1) return;
+  const PixelRect shared = intersection(from.window, to.window);
   for (auto& [name, values] : to.channels) {
     const std::vector<float>& given = from.channels.at(name);
     for (uint32_t y = shared.y0; y < shared.y1; ++y)

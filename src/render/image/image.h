@@ -12,7 +12,7 @@
 
 namespace ferry {
 
-// The one layer that is no exact function of the scene and the shot.
+// The layers whose names begin with this are no exact function of the scene and the shot.
 inline constexpr std::string_view kDenoisedLayer = "denoised";
 
 // An image has this attribute if its colours were converted after the render. It names the space.
@@ -22,6 +22,11 @@ using ChannelTriple = std::array<std::string, 3>;
 
 // LAYER.R, LAYER.G and LAYER.B. The beauty is the layer with no name.
 ChannelTriple color_channels(std::string_view layer);
+
+// For row vectors, in rows.
+using Matrix44 = std::array<float, 16>;
+// A rate, such as 24000 / 1001.
+using Ratio = std::pair<int, unsigned>;
 
 // A developed picture, as an EXR file holds it.
 struct Image {
@@ -35,8 +40,9 @@ struct Image {
   // Each covers the window, in rows from the top.
   std::map<std::string, std::vector<float>> channels;
   std::set<std::string> half_channels;  // Those that a file stores in 16 bits.
-  std::map<std::string, std::variant<int, std::string>> attributes;
+  std::map<std::string, std::variant<int, std::string, float, Ratio, Matrix44>> attributes;
   float pixel_aspect = 1;  // A pixel's width over its height.
+  ExrSettings exr;         // Only the form of its file counts.
 
   // Gives every channel room for the window. What is new is zero.
   void allocate() {
@@ -45,6 +51,9 @@ struct Image {
 
   // An image with the same channels and attributes, which is all zeros in another window.
   Image blank(const PixelRect& other_window) const;
+
+  // Removes all the other channels.
+  void keep_only(const std::set<std::string>& names);
 
   // Sets a rectangle of one channel to zero, and returns the whole channel's values.
   float* cleared(const std::string& channel, const PixelRect& rect);
@@ -60,9 +69,8 @@ struct Image {
   // as well as the closest sample's. The image may have neither.
   ChannelTriple guiding_normals() const;
 
-  // Its channels are halves if the beauty's are. They have no room yet.
-  void add_denoised_layer();
-  // Returns whether the image had that layer.
+  // Returns whether the image had that layer. With the denoised beauty go the other denoised
+  // layers.
   bool remove_layer(std::string_view layer);
 
   // Of a pixel of the frame, in any channel.
@@ -71,6 +79,8 @@ struct Image {
   }
 };
 
+// It is empty, with x0 == x1, if they share no pixel.
+PixelRect intersection(const PixelRect& one, const PixelRect& other);
 // Copies the pixels that their windows share, in each channel of `to`. `from` must have those.
 void paste(const Image& from, Image& to);
 // The pixels of a rectangle within its window.

@@ -8,6 +8,7 @@
 #include "shading/color_space.h"
 #include "shading/shot/aovs.h"
 #include "shading/shot/camera_settings.h"
+#include "shading/shot/exr_settings.h"
 #include "shading/shot/fog_settings.h"
 #include "shading/shot/light_settings.h"
 #include "shading/shot/material_override.h"
@@ -83,6 +84,7 @@ struct Shot {
   // because they round, and end at 65,504. Turn them on where size matters more than that. See
   // journal/passes.md.
   bool half_floats = false;
+  ExrSettings exr;
   // ACEScg traces light in the space in which studios composite, which converting the image does
   // not equal: one box's red is 1.22, against 0.89. It is off because scenes are in Rec. 709, and
   // it costs a few multiplications a hit. Choose it for a show that works in ACEScg. See

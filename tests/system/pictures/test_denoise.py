@@ -72,6 +72,14 @@ class Denoise(PictureTest):
         expected = self.by_intel("--clean_aux", hdr=color, **guides)[16:-16, 16:-16]
         numpy.testing.assert_allclose(layer(image, "denoised"), expected, rtol=1e-4)
 
+    def test_a_draft_is_one_pass_of_intels_middle_network(self):
+        image = self.render(still_life(), "--denoise-draft", **VIEW, spp=4, lights=LIGHTS)
+        normal = numpy.stack([image[f"normal.{axis}"] for axis in "XYZ"], -1)
+        inputs = {"hdr": image.rgb, "alb": layer(image, "albedo"), "nrm": normal}
+        inputs = {role: numpy.pad(values, ((16, 16), (16, 16), (0, 0)), "reflect") for role, values in inputs.items()}
+        expected = self.by_intel("--quality", "balanced", **inputs)[16:-16, 16:-16]
+        numpy.testing.assert_allclose(layer(image, "denoised"), expected, rtol=1e-4)
+
     def test_the_beauty_stays_exact_and_a_png_shows_the_denoised_layer(self):
         shot = self.write_shot(**VIEW, spp=2, lights=LIGHTS)
         render = ("render", still_life().write(self.folder), "--shot", shot)

@@ -66,6 +66,32 @@ class Blocks(FarmDenoiseTest):
             numpy.testing.assert_equal(read_exr(self.folder / name).channels, whole.channels)
 
 
+class KeptResults(FarmDenoiseTest):
+    def kept(self):
+        return {path: path.stat().st_mtime_ns for path in self.farm.folder.glob("**/denoised/*")}
+
+    def test_a_second_fetch_denoises_only_what_was_lost_or_is_asked_for_otherwise(self):
+        self.start_farm(2, memory="512MB")
+        job = self.detach(*self.frame)
+        self.ferry("wait", job, "--denoise", "-o", "first.exr")
+        wait_until(lambda: len(self.kept()) == 4, "the blocks to be kept")
+        kept = self.kept()
+        damaged, lost, *whole = kept
+        damaged.write_bytes(damaged.read_bytes()[:-9] + bytes(9))
+        lost.unlink()
+        self.ferry("wait", job, "--denoise", "-o", "second.exr", env=self.without_the_library())
+        self.assert_same_image("second.exr", "first.exr")
+        wait_until(lambda: len(self.kept()) == 4, "the blocks to be kept again")
+        self.assertEqual([path for path in kept if self.kept()[path] == kept[path]], whole)
+
+        self.frame = (*self.frame, "--denoise-draft")
+        self.ferry("wait", job, "--denoise-draft", "-o", "draft.exr", env=self.without_the_library())
+        self.assertIn("--ignore denoised", self.ferry("diff", "draft.exr", "first.exr", expect=1).stdout)
+        self.ferry("diff", "--ignore", "denoised", "draft.exr", self.reference(*self.frame))
+        error = shown(read_exr(self.folder / "draft.exr")) - shown(read_exr(self.folder / "reference.exr"))
+        self.assertLess(abs(error).mean(), 0.5)
+
+
 class Faults(FarmDenoiseTest):
     def test_the_last_worker_takes_the_blocks_of_one_that_dies_one_that_freezes_and_one_whose_denoiser_dies(self):
         dying, freezing, failing, _ = self.start_farm(4, memory="512MB").processes("worker")
