@@ -55,13 +55,17 @@ struct Whereabouts {
   Hit::Placement placement;
 };
 
-// Whether a surface is thin-walled glass, as baked or by the shot's overrides. The filter may be
+// Whether a material is thin-walled glass, as baked or by the shot's overrides. The filter may be
 // null.
+inline bool is_sheet(const RegionMaterial& material, const ObjectFilter* filter) {
+  return material.parameters.thin_walled != 0 || (filter != nullptr && filter->sheets != nullptr &&
+                                                  filter->sheets->makes_sheet(material.name));
+}
+// The same, and mostly without reading the material.
 inline bool is_sheet(const Region& region, const RegionSurface& surface,
                      const ObjectFilter* filter) {
-  return region.is_sheet(surface) ||
-         (filter != nullptr && filter->sheets != nullptr &&
-          filter->sheets->makes_sheet(region.materials[surface.material].name));
+  if (filter == nullptr || filter->sheets == nullptr) return region.is_sheet(surface);
+  return is_sheet(region.materials[surface.material], filter);
 }
 
 template <typename Kind>
@@ -95,19 +99,11 @@ template <typename Kind>
 enum class Verdict : uint8_t { kPass, kSheet, kHit };
 
 // The distance is in the world, and `object_ray` is in the space of the primitive. It is always a
-// hit if it is nearer than `best`, the query has no filter, and the surface is not see-through, so
-// a traversal that knows those need not ask. An equal of `best` is a hit too, which moves the hit
-// to the site that the ray has come to last.
+// hit if the query has no filter and the surface is not see-through, so a traversal that knows
+// those need not ask.
 template <typename Kind>
 Verdict accept(const Query& query, const TriangleRay& object_ray, const Whereabouts& where,
-               uint32_t primitive, float distance, const Hit& best) {
-  if (distance >= best.distance) {
-    if (distance > best.distance || query.goal == Goal::kAnyHit || !best.is_primitive())
-      return Verdict::kPass;
-    const TriangleId id = where.id_of<Kind>(primitive);
-    if (id > best.id || (id == best.id && where.shape_of<Kind>(primitive) > best.shape))
-      return Verdict::kPass;
-  }
+               uint32_t primitive, float distance) {
   const Region& region = *where.region;
   const RegionSurface& surface = region.surfaces[Kind::records(region)[primitive].surface];
   if (query.filter != nullptr &&

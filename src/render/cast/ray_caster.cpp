@@ -44,7 +44,10 @@ RayCaster::RayCaster(const SceneMap& map, RegionFinder& regions, VisitCounter& v
 }
 
 void RayCaster::cast(std::span<Cast> casts, std::span<Cast> more) {
-  if (releases_ != scene_.regions.releases()) scene_.trees.close_members();
+  if (releases_ != scene_.regions.releases()) {
+    scene_.trees.close_members();
+    scene_.shapes.forget();
+  }
   releases_ = scene_.regions.releases();
   scene_.hits.clear();
   sampled_casts_.clear();

@@ -4,6 +4,7 @@
 #include "geometry/pose_lanes.h"
 #include "render/cast/cast.h"
 #include "render/cast/gaps.h"
+#include "render/cast/known_shapes.h"
 #include "render/cast/open_trees.h"
 #include "render/cast/ray_stack.h"
 #include "scene/top/top_keeper.h"
@@ -52,6 +53,7 @@ struct SearchedScene {
   CarriedInstances carried{};
   // The hits of searches that have ended, which the caster must give to their casts.
   std::vector<std::pair<Cast*, UnnamedHit>> hits{};
+  KnownShapes shapes{};
   Traffic traffic{};
   Instance posed{};  // The instance that a ray is entering, if it moves or has an excess.
 };
@@ -151,6 +153,8 @@ class Search {
   Whereabouts whereabouts(const OpenTree& tree) const;
   template <typename Kind>
   bool is_accepted(const OpenTree& tree, uint32_t primitive, float distance);
+  template <typename Kind>
+  bool wins_tie(const Whereabouts& where, uint32_t primitive);
   void block();
   LeafRay leaf_ray() const {
     return {ray(), stack_.limit(), cast_->traits, space_->instance.id, goal_};
@@ -276,19 +280,31 @@ template <typename Kind>
   Hit& hit = cast_->hit;
   // Another primitive of the same leaf may have blocked the ray already.
   if (hit.kind == Hit::Kind::kBlocked) return false;
-  if (distance == distance_ && has_unnamed_hit_) {
-    // The top may lead to one leaf by several boxes.
-    if (hit_space_ == space_ && hit_.where.region == tree.region && hit_.primitive == primitive &&
-        hit_.kind == Primitives::kNumber<Kind>) {
-      return false;
-    }
-    hit = hit_.named(distance_, true);
-  }
-  hit.distance = distance_;
-  const Verdict verdict =
-      accept<Kind>(cast_->query(), space_->ray, whereabouts(tree), primitive, distance, hit);
+  const Whereabouts where = whereabouts(tree);
+  if (distance == distance_ && !wins_tie<Kind>(where, primitive)) return false;
+  const Verdict verdict = accept<Kind>(cast_->query(), space_->ray, where, primitive, distance);
   if (verdict == Verdict::kSheet) hit.kind = Hit::Kind::kSheets;
   return verdict == Verdict::kHit;
+}
+
+// The least (id, shape) wins. An equal of the hit so far wins too, which moves the hit to the site
+// that the ray has come to last.
+template <typename Kind>
+bool Search::wins_tie(const Whereabouts& where, uint32_t primitive) {
+  if (goal_ == Goal::kAnyHit || !(has_unnamed_hit_ || cast_->hit.is_primitive())) return false;
+  // The top may lead to one leaf by several boxes.
+  if (has_unnamed_hit_ && hit_space_ == space_ && hit_.where.region == where.region &&
+      hit_.primitive == primitive && hit_.kind == Primitives::kNumber<Kind>) {
+    return false;
+  }
+  const TriangleId id = where.id_of<Kind>(primitive);
+  const TriangleId best = has_unnamed_hit_ ? hit_.named(distance_, false).id : cast_->hit.id;
+  if (id != best) return id < best;
+  const auto shape_of_hit = [&]<typename Its>() {
+    return scene_->shapes.of<Its>(hit_.where, hit_.primitive);
+  };
+  return scene_->shapes.of<Kind>(where, primitive) <=
+         (has_unnamed_hit_ ? Primitives::with(hit_.kind, shape_of_hit) : cast_->hit.shape);
 }
 
 inline void Search::block() {
