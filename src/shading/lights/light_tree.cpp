@@ -54,11 +54,30 @@ struct Angles {
   }
 };
 
-// The boxes of a node's children, one in each lane, with the receiver at zero.
+// A lane weighs one child for one receiver. These two read a node's fields for the lanes: either
+// each child in its own lane, or the same child in all.
+struct EachChild {
+  Floats read(const auto& lanes) const { return decode(lanes); }
+
+  const LightNode& node;
+};
+struct OneChild {
+  Floats read(const auto& lanes) const { return shuffled(decode(lanes), child); }
+
+  const LightNode& node;
+  uint32_t child;
+};
+
+template <typename T>
+WideVec3 read_axes(const auto& children, const std::array<LightNode::Lanes<T>, 3>& axes) {
+  return {children.read(axes[0]), children.read(axes[1]), children.read(axes[2])};
+}
+
+// The children's boxes, with the receivers at zero.
 struct ChildBoxes {
-  ChildBoxes(const LightNode& node, Vec3f receiver)
-      : center(decode(node.center) - widen(receiver)),
-        half_extent(decode(node.half_extent)),
+  ChildBoxes(const auto& children, const WideVec3& receivers)
+      : center(read_axes(children, children.node.center) - receivers),
+        half_extent(read_axes(children, children.node.half_extent)),
         distance(sqrt(max(kTiny, length_squared(center)))),
         radius(length(half_extent)),
         farthest(distance + radius) {
@@ -78,11 +97,11 @@ struct ChildBoxes {
 struct Bearings {
   // `cos_off_axis` is toward the receiver, which sees a box's radius at an angle of sine
   // `sin_reach`.
-  Bearings(const LightNode& node, Floats cos_off_axis, Floats sin_reach)
+  Bearings(const auto& children, Floats cos_off_axis, Floats sin_reach)
       : reach{select(sin_reach < 1, Angles::other_leg(sin_reach), -1),
               select(sin_reach < 1, sin_reach, 0)},
         off_axis(Angles::of_cosine(kCosineSlack + cos_off_axis)),
-        spread(Angles::of_cosine(decode(node.cos_spread))) {}
+        spread(Angles::of_cosine(children.read(children.node.cos_spread))) {}
 
   Angles reach;
   Angles off_axis;
@@ -90,38 +109,40 @@ struct Bearings {
 };
 
 // A guess at the cosine at which light leaves each child. It is zero only if none can.
-Floats cos_emitted(const LightNode& node, const Bearings& bearings) {
+Floats cos_emitted(const auto& children, const Bearings& bearings) {
   const Angles from_center = bearings.off_axis.reduced_by(bearings.spread);
   const Floats at_best = from_center.reduced_by(bearings.reach).cos;
   const Floats guess = max(0, from_center.cos) * 0.75f + at_best * 0.25f;
-  return select(at_best >= decode(node.cos_fade), max(kTiny, guess), 0);
+  return select(at_best >= children.read(children.node.cos_fade), max(kTiny, guess), 0);
 }
 
 // The same for the cosine at which it arrives, if the light is spread evenly through its box.
-Floats cos_received(const Receiver& receiver, const ChildBoxes& boxes) {
-  if (receiver.is_lit_from_both_sides()) return 1;
-  const WideVec3 normal = widen(receiver.normal);
+Floats cos_received(const Receivers& receivers, const ChildBoxes& boxes) {
+  const WideVec3& normal = receivers.normal;
   const Floats height = dot(boxes.center, normal);
   const Floats half_depth = dot(boxes.half_extent, abs(normal));
   const Floats top = max(0, height + half_depth);
   const Floats mean_height =
       select(height < half_depth, top * top / (4 * half_depth + kTiny), height);
   const Mask is_above_horizon = height + half_depth + Receiver::kHorizonSlack * boxes.farthest > 0;
-  return select(is_above_horizon, mean_height / max(top, boxes.nearest) + kLeastCosine, 0);
+  return select(receivers.is_lit_from_both_sides(), 1,
+                select(is_above_horizon, mean_height / max(top, boxes.nearest) + kLeastCosine, 0));
 }
 
 // A guess at each child's irradiance, which is zero only where none of its light can arrive. The
 // mean of 1 / distance^2 along a line from near to far is 1 / (near * far).
 struct Importances {
-  Importances(const LightNode& node, const Receiver& receiver, const ChildBoxes& boxes)
-      : intensity(decode(node.intensity)),
-        received(cos_received(receiver, boxes)),
+  Importances(const auto& children, const Receivers& receivers, const ChildBoxes& boxes)
+      : intensity(children.read(children.node.intensity)),
+        received(cos_received(receivers, boxes)),
         unaimed(intensity / (boxes.nearest * boxes.farthest)),
-        bearings(node, -(dot(decode(node.axis), boxes.center) * (1 / boxes.distance)),
-                 boxes.radius * (1 / boxes.distance)) {}
+        bearings(
+            children,
+            -(dot(read_axes(children, children.node.axis), boxes.center) * (1 / boxes.distance)),
+            boxes.radius * (1 / boxes.distance)) {}
 
-  Floats value(const LightNode& node) const {
-    const Floats emitted = cos_emitted(node, bearings);
+  Floats value(const auto& children) const {
+    const Floats emitted = cos_emitted(children, bearings);
     return select(min(min(intensity, emitted), received) > 0,
                   max(kTiny, unaimed * (emitted * received)), 0);
   }
@@ -131,6 +152,19 @@ struct Importances {
   Floats unaimed;
   Bearings bearings;
 };
+
+// For each `row` of `rows`, the importances of `children(row)` to `receivers(row)`. One row's roots
+// and divisions make a chain too long for the processor to overlap with the next row's. So it is
+// cut in three.
+PerLane<Floats> weigh(Mask rows, auto children, auto receivers) {
+  boost::container::static_vector<ChildBoxes, kLaneCount> boxes;
+  for (const int row : rows) boxes.emplace_back(children(row), receivers(row).position);
+  boost::container::static_vector<Importances, kLaneCount> begun;
+  for (const int row : rows) begun.emplace_back(children(row), receivers(row), boxes[begun.size()]);
+  PerLane<Floats> weighed;
+  for (size_t i = 0; const int row : rows) weighed[row] = begun[i++].value(children(row));
+  return weighed;
+}
 
 // The same for a segment: the integral of 1 / distance^2 along it, times the cosine where that is
 // best, and less for what the fog hides. Places are measured along the segment's line from where
@@ -155,8 +189,9 @@ Floats importance_of_children(const LightNode& node, const LightSegment& segment
       min(max(select(across > 0, along * squared_gap / across, first), first), last);
   const Floats nearest = min(max(0, first), last);
   const Floats emitted =
-      cos_emitted(node, {node, max(cosine_at(peak), max(cosine_at(first), cosine_at(last))),
-                         radius / distance_to(nearest)});
+      cos_emitted(EachChild{node},
+                  {EachChild{node}, max(cosine_at(peak), max(cosine_at(first), cosine_at(last))),
+                   radius / distance_to(nearest)});
 
   const Floats gap = sqrt(squared_gap + square(radius / 2));
   const Floats angle = elementary::atan2(gap * segment.length, square(gap) + first * last);
@@ -227,18 +262,28 @@ class Lottery {
 
 [[gnu::flatten]] PerLane<Floats> LightTree::importances(Mask lanes, Words nodes,
                                                         const Receivers& receivers) const {
-  // One lane's roots and divisions make a chain too long for the processor to overlap with the next
-  // lane's. So it is cut in three.
-  boost::container::static_vector<ChildBoxes, kLaneCount> boxes;
-  for (const int lane : lanes)
-    boxes.emplace_back(nodes_[nodes[lane]], in_lane(receivers.position, lane));
-  boost::container::static_vector<Importances, kLaneCount> begun;
-  for (const int lane : lanes)
-    begun.emplace_back(nodes_[nodes[lane]], in_lane(receivers, lane), boxes[begun.size()]);
-  PerLane<Floats> of_lane;
-  for (size_t i = 0; const int lane : lanes) {
+  if (!any(lanes)) return {};
+  // A shot with a few lights has one node, which has fewer children than there are receivers.
+  const uint32_t first = nodes[*lanes.begin()];
+  if (const LightNode& node = nodes_[first];
+      node.shaped_lanes == 0 && !any(lanes && !(nodes == first))) {
+    const Mask children = decode(node.intensity) > 0;
+    if (std::popcount(children.bits()) < std::popcount(lanes.bits())) {
+      PerLane<Floats> of_child = weigh(
+          children,
+          [&](uint32_t child) {
+            return OneChild{node, child};
+          },
+          [&](int) -> const Receivers& { return receivers; });
+      for (const int child : children) of_child[child] = select(lanes, of_child[child], 0);
+      return of_child;
+    }
+  }
+  PerLane<Floats> of_lane = weigh(
+      lanes, [&](int lane) { return EachChild{nodes_[nodes[lane]]}; },
+      [&](int lane) { return widen(in_lane(receivers, lane)); });
+  for (const int lane : lanes) {
     const LightNode& node = nodes_[nodes[lane]];
-    of_lane[lane] = begun[i++].value(node);
     if (node.shaped_lanes != 0) [[unlikely]]
       of_lane[lane] =
           min(of_lane[lane] * shaping_of_children(node, in_lane(receivers.position, lane)),
