@@ -54,11 +54,12 @@ class Recorder final : private ShadingSource, private RegionFinder {
       caster_.carried().clear();
       const Hit hit = follow(Cast::of_path(path->ray, {}), Traveller::kPath);
       if (hit.is_primitive()) visits_.push_back({hit.site, Traveller::kPath});
-      Landing landing(*path, hit);
-      shader_.shade({&landing, 1});
-      for (const ShadowRay& shadow : landing.scatter.shadows)
+      RayEnd end(*path, hit);
+      Scatter scatter;
+      shader_.shade({&end, 1}, [&](std::span<Landing> one) { scatter = one[0].scatter; });
+      for (const ShadowRay& shadow : scatter.shadows)
         follow(Cast::of_shadow(shadow), Traveller::kNewShadow);
-      path = landing.scatter.next;
+      path = scatter.next;
     }
     return visits_;
   }

@@ -82,7 +82,7 @@ class LocalTracer final : private ShadingSource, private RegionFinder {
   std::vector<ShadowRay> next_shadows_;
   std::vector<Cast> casts_;
   std::vector<Cast> shadow_casts_;
-  std::vector<Landing> landings_;
+  std::vector<RayEnd> ends_;
   SampleSums samples_;
   TraceCounts counts_;
   const Merging merging_;

@@ -1,6 +1,7 @@
 #include "render/shade/kept_surfaces.h"
 
 #include <cstring>
+#include <numeric>
 
 #include "base/system/activity.h"
 #include "render/shade/shade_packets.h"
@@ -183,23 +184,26 @@ PerLane<Vec2f> KeptSurfaces::restore(const PerLane<const uint8_t*>& kept, Eight&
   return motions;
 }
 
-void Shader::relight(std::span<Landing> landings, std::span<const uint8_t* const> kept) {
+void Shader::relight(std::span<const RayEnd> ends, std::span<const uint8_t* const> kept,
+                     const Taker& take) {
   const ScopedActivity doing(Activity::kShading);
-  std::vector<Landing*>& list = by_stage_[kPrimitive];
-  list.clear();
-  for (Landing& landing : landings) list.push_back(&landing);
-  const auto kept_of = [&](const Landing* landing) { return kept[landing - landings.data()]; };
-  const auto relight_eight = [&](std::span<Landing* const> batch) {
-    Packet packet(frame_, batch);
-    PerLane<const uint8_t*> own;
-    std::ranges::transform(packet.landings, own.begin(), kept_of);
-    through_media(packet, [&] { relight(packet, own); });
-  };
-  const auto thin = std::partition(
-      list.begin(), list.end(), [&](const Landing* landing) { return !is_thin(kept_of(landing)); });
+  kept_ = nullptr;
   samples_bsdfs_ = false;
-  in_batches({list.begin(), thin}, kLaneCount, relight_eight);
-  in_batches({thin, list.end()}, kLaneCount, relight_eight);
+  std::vector<uint32_t>& places = by_stage_[kPrimitive];
+  places.resize(ends.size());
+  std::iota(places.begin(), places.end(), 0);
+  const auto relight_batch = [&](std::span<Landing* const> batch) {
+    in_batches(batch, kLaneCount, [&](std::span<Landing* const> some) {
+      Packet packet(frame_, some);
+      PerLane<const uint8_t*> own;
+      for (int lane = 0; lane < kLaneCount; ++lane) own[lane] = kept[packet.landings[lane]->place];
+      through_media(packet, [&] { relight(packet, own); });
+    });
+  };
+  const auto thin =
+      std::partition(places.begin(), places.end(), [&](uint32_t i) { return !is_thin(kept[i]); });
+  land(ends, {places.begin(), thin}, take, relight_batch);
+  land(ends, {thin, places.end()}, take, relight_batch);
 }
 
 void Shader::relight(Packet& packet, const PerLane<const uint8_t*>& kept) {

@@ -11,12 +11,19 @@ inline bool is_collision(const Hit& hit) {
 
 // A ray that has come to its end in the scene, on a primitive or in the sky. LightMeeting finds
 // out whether one of the shot's lights was in the way.
-struct Landing {
-  Landing(const PathRay& landed, const Hit& nearest) : path(&landed), hit(nearest) {}
+struct RayEnd {
+  RayEnd(const PathRay& landed, const Hit& nearest) : path(&landed), hit(nearest) {}
 
   const PathRay* path;
   Hit hit;
   std::optional<AreaLightHit> lying_light;  // One that is not opaque, and lies on that primitive.
+};
+
+// The end of a ray, while it is shaded. It is a dozen times as large, so a Shader has only a few.
+struct Landing : RayEnd {
+  Landing(const RayEnd& end, uint32_t its_place) : RayEnd(end), place(its_place) {}
+
+  uint32_t place;  // Among the ends that the Shader was given.
   // What came of it. If a texture page was lacking, `reads` has all the lookups that were tried
   // instead: shade it again when their pages have come.
   Scatter scatter;

@@ -44,28 +44,28 @@ bool meets_next(const Frame& frame, const Ray& ray, AreaLightHit light, AreaLigh
 
 }  // namespace
 
-void LightMeeting::screen(std::span<const Landing> landings) {
-  screened_.assign(divide_up(landings.size(), LightProbe::kMostAtOnce), 0);
+void LightMeeting::screen(std::span<const RayEnd> ends) {
+  screened_.assign(divide_up(ends.size(), LightProbe::kMostAtOnce), 0);
   if (frame_.lights.areas().size() == 0) return;
   for (uint64_t& met : screened_) {
     std::array<LightProbe, LightProbe::kMostAtOnce> probes;
-    const size_t count = min(landings.size(), probes.size());
+    const size_t count = min(ends.size(), probes.size());
     for (size_t i = 0; i < count; ++i) {
-      const PathRay& path = *landings[i].path;
-      probes[i] = {&path.ray, landings[i].hit.distance, frame_.time_for_lights(path.key)};
+      const PathRay& path = *ends[i].path;
+      probes[i] = {&path.ray, ends[i].hit.distance, frame_.time_for_lights(path.key)};
     }
     met = screen_for_lights(frame_.lights.areas(), {probes.data(), count});
-    landings = landings.subspan(count);
+    ends = ends.subspan(count);
   }
 }
 
-void LightMeeting::meet_shot_lights(Landing& landing) const {
-  const Hit hit = first_met(*landing.path, landing.hit);
-  if (hit.kind == Hit::Kind::kShotLight && landing.hit.is_primitive() &&
+void LightMeeting::meet_shot_lights(RayEnd& end) const {
+  const Hit hit = first_met(*end.path, end.hit);
+  if (hit.kind == Hit::Kind::kShotLight && end.hit.is_primitive() &&
       !frame_.lights.is_opaque(hit.primitive)) {
-    landing.lying_light = light_of(frame_, *landing.path, hit);
+    end.lying_light = light_of(frame_, *end.path, hit);
   } else {
-    landing.hit = hit;
+    end.hit = hit;
   }
 }
 

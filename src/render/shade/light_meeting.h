@@ -22,14 +22,13 @@ class LightMeeting {
   LightMeeting(const Frame& frame, ShadingSource& source, Texturing& texturing)
       : frame_(frame), source_(source), texturing_(texturing) {}
 
-  // The stage before shading. It finds the few landings that need `meet_shot_lights`.
-  void screen(std::span<const Landing> landings);
-  bool may_meet_lights(size_t landing) const {
-    return (screened_[landing / LightProbe::kMostAtOnce] >> landing % LightProbe::kMostAtOnce &
-            1) != 0;
+  // The stage before shading. It finds the few ends that need `meet_shot_lights`.
+  void screen(std::span<const RayEnd> ends);
+  bool may_meet_lights(size_t end) const {
+    return (screened_[end / LightProbe::kMostAtOnce] >> end % LightProbe::kMostAtOnce & 1) != 0;
   }
-  // Gives the landing the light that comes before its hit, or lies on it.
-  void meet_shot_lights(Landing& landing) const;
+  // Gives the end the light that comes before its hit, or lies on it.
+  void meet_shot_lights(RayEnd& end) const;
   // Of what a hit emits.
   LightTraits traits_of(const Hit& hit, NameKey object) const;
 

@@ -68,9 +68,7 @@ bool drop_held_out(const ObjectRules& rules, const PerLane<NameKey>& objects, Pa
 // Otherwise one would find a pane where the other found rough glass, and both would take the light.
 RayCones cones_of(const Frame& frame, const Packet& packet, const Surfaces& surfaces) {
   const ObjectFilter* filter = frame.objects.shadow_filter(0);
-  const Mask sheets = gather([&](int lane) {
-    return is_sheet(*surfaces.hits[lane].region, surfaces.hits[lane].surface(), filter);
-  });
+  const Mask sheets = gather([&](int lane) { return is_sheet(*surfaces.materials[lane], filter); });
   return {packet.ray.direction, select(packet.competes() && sheets, 0, packet.cone_width),
           !packet.competes()};
 }
@@ -96,66 +94,100 @@ float depth_of(const Frame& frame, const PathRay& path, float distance) {
 
 }  // namespace
 
-void Shader::shade(std::span<Landing> landings, KeptSurfaces* kept) {
+void Shader::shade(std::span<RayEnd> ends, const Taker& take, KeptSurfaces* kept) {
   const ScopedActivity doing(Activity::kShading);
   kept_ = kept;
   samples_bsdfs_ = true;
-  for (std::vector<Landing*>& list : by_stage_) list.clear();
-  meeting_.screen(landings);
-  for (Landing& landing : landings) {
-    const PathRay& path = *landing.path;
-    if (forks_within(frame_.objects, path)) {
-      landing.scatter.forks = true;
-    } else if (path.role == PathRay::Role::kWalk) {
-      const Stage free = path.walk.leg == WalkState::Leg::kReturn ? kFreeReturn : kFreeStep;
-      by_stage_[landing.hit.is_primitive() ? kStoppedStep : free].push_back(&landing);
-    } else if (path.role != PathRay::Role::kRetrace) {
-      by_stage_[classify(landing, meeting_.may_meet_lights(&landing - landings.data()))].push_back(
-          &landing);
-    } else if (landing.hit.is_primitive() && landing.hit.distance < path.retrace.distance) {
-      by_stage_[kRetraced].push_back(&landing);
-    } else {
-      landing.scatter.add_light(light_of_retraced(frame_, path));
-    }
-  }
+  for (std::vector<uint32_t>& list : by_stage_) list.clear();
+  meeting_.screen(ends);
+  for (uint32_t i = 0; i < ends.size(); ++i)
+    by_stage_[classify(ends[i], meeting_.may_meet_lights(i))].push_back(i);
   // Instances cost more, so they come together, but they need no packets of their own.
   by_stage_[kPrimitive].insert(by_stage_[kPrimitive].end(), by_stage_[kInstanced].begin(),
                                by_stage_[kInstanced].end());
 
-  in_packets<SurfaceHits>(by_stage_[kPrimitive], VertexKind::kSurface, [this](SurfaceHits& hits) {
-    through_media(hits.packet, [&] { shade_primitives(hits); });
+  using Batch = std::span<Landing* const>;
+  const auto run = [&](Stage stage, auto shade_batch) {
+    land(ends, by_stage_[stage], take, shade_batch);
+  };
+  const auto run_by_kind = [&](Stage stage, auto shade_batch) {
+    Primitives::by_kind(
+        std::span(by_stage_[stage]), [&](uint32_t i) { return ends[i].hit.primitive_kind; },
+        [&]<typename>(std::span<uint32_t> own) { land(ends, own, take, shade_batch); });
+  };
+  run_by_kind(kPrimitive, [this](Batch batch) {
+    in_packets<SurfaceHits>(batch, VertexKind::kSurface, [this](SurfaceHits& hits) {
+      through_media(hits.packet, [&] { shade_primitives(hits); });
+    });
   });
-  in_packets<SurfaceHits>(by_stage_[kRetraced], VertexKind::kSurface,
-                          [this](const SurfaceHits& hits) { dim_shadows(hits); });
-  shade_free_steps(by_stage_[kFreeStep]);
-  shade_free_returns(by_stage_[kFreeReturn]);
-  shade_stopped_steps(by_stage_[kStoppedStep]);
-  in_packets<Hits>(by_stage_[kCollision], VertexKind::kCollision, [this](Hits& hits) {
-    through_media(hits.packet, [&] { shade_collisions(hits.packet, hits.primitives); });
+  run_by_kind(kRetraced, [this](Batch batch) {
+    in_packets<SurfaceHits>(batch, VertexKind::kSurface,
+                            [this](const SurfaceHits& hits) { dim_shadows(hits); });
   });
-  in_batches(by_stage_[kShotLight], kLaneCount, [&](auto batch) {
-    Packet packet(frame_, batch);
-    through_media(packet, [&] { shade_shot_lights(packet); });
+  run(kFreeStep, [this](Batch batch) { shade_free_steps(batch); });
+  run(kFreeReturn, [this](Batch batch) { shade_free_returns(batch); });
+  run_by_kind(kStoppedStep, [this](Batch batch) { shade_stopped_steps(batch); });
+  run(kCollision, [this](Batch batch) {
+    in_packets<Hits>(batch, VertexKind::kCollision, [this](Hits& hits) {
+      through_media(hits.packet, [&] { shade_collisions(hits.packet, hits.primitives); });
+    });
   });
-  in_batches(by_stage_[kSky], kLaneCount, [&](auto batch) {
-    Packet packet(frame_, batch);
-    through_media(packet, [&] { shade_sky(packet); });
+  run(kShotLight, [this](Batch batch) {
+    in_batches(batch, kLaneCount, [this](Batch some) {
+      Packet packet(frame_, some);
+      through_media(packet, [&] { shade_shot_lights(packet); });
+    });
   });
-  if (frame_.shot.is_training) std::ranges::for_each(landings, drop_light_before_cut);
+  run(kSky, [this](Batch batch) {
+    in_batches(batch, kLaneCount, [this](Batch some) {
+      Packet packet(frame_, some);
+      through_media(packet, [&] { shade_sky(packet); });
+    });
+  });
+  run(kFork, [](Batch batch) {
+    for (Landing* landing : batch) landing->scatter.forks = true;
+  });
+  run(kPastPanes, [this](Batch batch) {
+    for (Landing* landing : batch)
+      landing->scatter.add_light(light_of_retraced(frame_, *landing->path));
+  });
 }
 
-Shader::Stage Shader::classify(Landing& landing, bool meets_a_light) const {
-  if (meets_a_light) meeting_.meet_shot_lights(landing);
-  const Hit& hit = landing.hit;
-  if (frame_.camera.clips() && landing.path->bounce == 0) {
-    const Interval span = visible_span(frame_, *landing.path);
-    if (landing.path->behind + hit.distance > span.far - span.near) landing.hit = {};
+// Makes landings of the ends at those places, a batch at a time.
+void Shader::land(std::span<const RayEnd> ends, std::span<const uint32_t> places, const Taker& take,
+                  const std::function<void(std::span<Landing* const>)>& shade_batch) {
+  in_batches(places, kLandingsAtOnce, [&](std::span<const uint32_t> some) {
+    std::array<Landing*, kLandingsAtOnce> batch;
+    landings_.clear();
+    if (kept_ != nullptr) kept_->clear();
+    for (size_t i = 0; i < some.size(); ++i)
+      batch[i] = &landings_.emplace_back(ends[some[i]], some[i]);
+    shade_batch({batch.data(), some.size()});
+    if (frame_.shot.is_training) std::ranges::for_each(landings_, drop_light_before_cut);
+    take({landings_.data(), landings_.size()});
+  });
+}
+
+inline Shader::Stage Shader::classify(RayEnd& end, bool meets_a_light) const {
+  const PathRay& path = *end.path;
+  Hit& hit = end.hit;
+  if (forks_within(frame_.objects, path)) return kFork;
+  if (path.role == PathRay::Role::kWalk) {
+    if (hit.is_primitive()) return kStoppedStep;
+    return path.walk.leg == WalkState::Leg::kReturn ? kFreeReturn : kFreeStep;
+  }
+  if (path.role == PathRay::Role::kRetrace)
+    return hit.is_primitive() && hit.distance < path.retrace.distance ? kRetraced : kPastPanes;
+  if (meets_a_light) meeting_.meet_shot_lights(end);
+  if (frame_.camera.clips() && path.bounce == 0) {
+    const Interval span = visible_span(frame_, path);
+    if (path.behind + hit.distance > span.far - span.near) hit = {};
   }
   if (is_collision(hit)) return kCollision;
   if (hit.is_primitive()) return hit.placement == Hit::Placement::kDirect ? kPrimitive : kInstanced;
   if (hit.is_shot_light()) return kShotLight;
   // If the landing has to wait for a page, this keeps its ray from being cast again.
-  landing.hit.kind = Hit::Kind::kSky;
+  hit.kind = Hit::Kind::kSky;
   return kSky;
 }
 

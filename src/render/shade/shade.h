@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+
 #include "render/shade/kept_surfaces.h"
 #include "render/shade/light_meeting.h"
 #include "render/shade/path_starts.h"
@@ -11,18 +13,24 @@ namespace ferry {
 // not depend on the others. Each thread has its own.
 class Shader {
  public:
+  // Takes some landings that have been shaded. They last only until it returns, since the next few
+  // take their place, and so stay in the processor's cache. See journal/ordinary-paths.md.
+  using Taker = std::function<void(std::span<Landing>)>;
+
   Shader(const Frame& frame, ShadingSource& source)
       : frame_(frame), source_(source), texturing_(*frame.scene, source) {}
 
-  // If `kept` is given, it gets the surfaces of the landings that met no light of any kind. Their
-  // next rays would be the same under other lights.
-  void shade(std::span<Landing> landings, KeptSurfaces* kept = nullptr);
+  // Gives `take` one landing for each end, in any order. If `kept` is given, it has the surfaces of
+  // those among them that met no light of any kind. Their next rays would be the same under other
+  // lights.
+  void shade(std::span<RayEnd> ends, const Taker& take, KeptSurfaces* kept = nullptr);
   // Shades such landings again, each from its kept surface and its hit's distance. None of the
   // shot's lights may be in their way. Their `scatter.next` is left to the caller.
-  void relight(std::span<Landing> landings, std::span<const uint8_t* const> kept);
+  void relight(std::span<const RayEnd> ends, std::span<const uint8_t* const> kept,
+               const Taker& take);
 
  private:
-  // `classify` sends each landing to one stage. The stage of a minor vertex is a member that is
+  // `classify` sends each end to one stage. The stage of a minor vertex is a member that is
   // defined in a file of its own, and makes its packets with that VertexKind (shade_packets.h).
   enum Stage : uint8_t {
     kSky,
@@ -34,24 +42,30 @@ class Shader {
     kStoppedStep,
     kRetraced,
     kCollision,
+    kFork,
+    kPastPanes,
     kStageCount,
   };
 
   struct Hits;
   struct SurfaceHits;
 
-  Stage classify(Landing& landing, bool meets_a_light) const;
+  static constexpr size_t kLandingsAtOnce = kPacketsAtOnce * kLaneCount;
+
+  Stage classify(RayEnd& end, bool meets_a_light) const;
+  void land(std::span<const RayEnd> ends, std::span<const uint32_t> places, const Taker& take,
+            const std::function<void(std::span<Landing* const>)>& shade_batch);
   template <typename Shade>
   void through_media(Packet& packet, Shade shade_landings);
-  void shade_free_steps(std::span<Landing*> landings) const;
-  void shade_stopped_steps(std::span<Landing*> landings);
+  void shade_free_steps(std::span<Landing* const> landings) const;
+  void shade_stopped_steps(std::span<Landing* const> landings);
   void meet_boundaries(Packet& packet, const PerLane<HitPrimitive>& primitives);
-  void shade_free_returns(std::span<Landing*> landings);
+  void shade_free_returns(std::span<Landing* const> landings);
   Mask come_out(const Packet& packet, Mask lanes, SurfacePoints point, Words unlinked);
   void shade_sky(const Packet& packet);
   void shade_shot_lights(Packet& packet);
   template <typename Prepared, typename Shade>
-  void in_packets(std::span<Landing*> landings, VertexKind kind, Shade shade_packet);
+  void in_packets(std::span<Landing* const> batch, VertexKind kind, Shade shade_packet);
   void find_primitives(std::span<Landing* const> batch);
   Texturing::Request request_texels(const Packet& packet, const Surfaces& surfaces);
   Mask apply_materials(const Packet& packet, const Surfaces& surfaces, Texturing::Request texels);
@@ -82,7 +96,8 @@ class Shader {
   TexturedSurfaces surfaces_;
   KeptSurfaces* kept_ = nullptr;
   bool samples_bsdfs_ = true;
-  std::array<std::vector<Landing*>, kStageCount> by_stage_;
+  std::array<std::vector<uint32_t>, kStageCount> by_stage_;  // The places of the ends.
+  boost::container::static_vector<Landing, kLandingsAtOnce> landings_;
 };
 
 }  // namespace ferry

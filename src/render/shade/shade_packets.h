@@ -7,7 +7,8 @@
 // How each of the Shader's stages divides its landings into packets.
 namespace ferry {
 
-void in_batches(std::span<Landing* const> list, size_t size, auto use) {
+template <typename Item>
+void in_batches(std::span<Item> list, size_t size, auto use) {
   for (size_t first = 0; first < list.size(); first += size)
     use(list.subspan(first, min(list.size() - first, size)));
 }
@@ -60,24 +61,17 @@ struct Shader::SurfaceHits : Hits {
   const Texturing::Request texels;
 };
 
-// `shade_packet` takes a `Prepared`, which is one of those two. A batch's are all made before any
-// is shaded, so that they wait for memory together.
+// The batch is on primitives of one kind. `shade_packet` takes a `Prepared`, which is one of those
+// two. They are all made before any is shaded, so that they wait for memory together.
 template <typename Prepared, typename Shade>
-void Shader::in_packets(std::span<Landing*> landings, VertexKind kind, Shade shade_packet) {
-  const auto shade_batch = [&](std::span<Landing* const> batch) __attribute__((noinline)) {
-    find_primitives(batch);
-    texturing_.clear();
-    boost::container::static_vector<Prepared, kPacketsAtOnce> packets;
-    in_batches(batch, kLaneCount, [&](std::span<Landing* const> some) {
-      packets.emplace_back(*this, some, kind, primitives_[packets.size()]);
-    });
-    for (Prepared& prepared : packets) shade_packet(prepared);
-  };
-  Primitives::by_kind(
-      landings, [](const Landing* landing) { return landing->hit.primitive_kind; },
-      [&]<typename>(std::span<Landing*> own) {
-        in_batches(own, kPacketsAtOnce * kLaneCount, shade_batch);
-      });
+void Shader::in_packets(std::span<Landing* const> batch, VertexKind kind, Shade shade_packet) {
+  find_primitives(batch);
+  texturing_.clear();
+  boost::container::static_vector<Prepared, kPacketsAtOnce> packets;
+  in_batches(batch, kLaneCount, [&](std::span<Landing* const> some) {
+    packets.emplace_back(*this, some, kind, primitives_[packets.size()]);
+  });
+  for (Prepared& prepared : packets) shade_packet(prepared);
 }
 
 }  // namespace ferry

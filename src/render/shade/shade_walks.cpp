@@ -12,7 +12,7 @@ constexpr SurfaceParameters kWayOut{.base_color = Rgb::gray(1)};
 }  // namespace
 
 // These have met no surface, which is so of most steps. They need no Packet.
-void Shader::shade_free_steps(std::span<Landing*> landings) const {
+void Shader::shade_free_steps(std::span<Landing* const> landings) const {
   in_batches(landings, kLaneCount, [&](std::span<Landing* const> some) {
     PerLane<Landing*> own;
     PerLane<const PathRay*> paths;
@@ -32,7 +32,7 @@ void Shader::shade_free_steps(std::span<Landing*> landings) const {
 
 // These have come back to their starts, and found no surface there: it is a flat curve, or they are
 // just past an edge. They come out all the same.
-void Shader::shade_free_returns(std::span<Landing*> landings) {
+void Shader::shade_free_returns(std::span<Landing* const> landings) {
   in_batches(landings, kLaneCount, [&](std::span<Landing* const> some) {
     Packet packet(frame_, some);
     texturing_.clear();
@@ -49,7 +49,7 @@ void Shader::shade_free_returns(std::span<Landing*> landings) {
   });
 }
 
-void Shader::shade_stopped_steps(std::span<Landing*> landings) {
+void Shader::shade_stopped_steps(std::span<Landing* const> landings) {
   in_packets<Hits>(landings, VertexKind::kSurface,
                    [this](Hits& hits) { meet_boundaries(hits.packet, hits.primitives); });
 }

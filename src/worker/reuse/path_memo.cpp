@@ -59,7 +59,6 @@ TrailStep PathMemo::find(TrailStart start) {
 }
 
 KeptSurfaces* PathMemo::surfaces_to_keep() {
-  surfaces_.clear();
   resting_waves_ -= min(resting_waves_, 1U);
   is_writing_ = table_ != nullptr && table_->keeps_trails() && resting_waves_ == 0;
   return is_writing_ ? &surfaces_ : nullptr;

@@ -79,8 +79,8 @@ uint64_t BundleTracer::memory() const {
   return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() +
          paths_.memory() + cast_paths_.memory() + landed_.memory() + shadows_.memory() +
          cast_shadows_.memory() +
-         allocated_bytes(followers_, relit_, kept_surfaces_, landings_, arrivals_) +
-         outbox_.memory() + path_memo_.memory() + shadow_memo_.memory() + walk_memo_.memory();
+         allocated_bytes(followers_, relit_, kept_surfaces_, ends_, arrivals_) + outbox_.memory() +
+         path_memo_.memory() + shadow_memo_.memory() + walk_memo_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -338,7 +338,7 @@ void BundleTracer::requeue(const Wave<Record>& wave) {
 }
 
 void BundleTracer::settle_paths() {
-  landings_.clear();
+  ends_.clear();
   arrivals_.clear();
   for (size_t i = 0; i < cast_paths_.size(); ++i) {
     const Attempt attempt = cast_paths_.attempts[i];
@@ -364,7 +364,7 @@ bool BundleTracer::can_shade(const Hit& hit) {
 }
 
 void BundleTracer::add_landing(const Wave<PathRay>& wave, size_t i) {
-  landings_.emplace_back(wave.records[i], wave.casts[i].hit);
+  ends_.emplace_back(wave.records[i], wave.casts[i].hit);
   arrivals_.push_back({wave.attempts[i], &wave.casts[i].hit, &wave.lineages[i]});
 }
 
@@ -434,43 +434,47 @@ void BundleTracer::land_guest(Attempt attempt, const PathRay& path, const Hit& h
 void BundleTracer::relight_followers() {
   std::swap(followers_, relit_);
   followers_.clear();
-  landings_.clear();
+  ends_.clear();
   kept_surfaces_.clear();
   for (const auto& [path, attempt, step] : relit_) {
-    landings_.emplace_back(path, Hit{.distance = step.distance()});
+    ends_.emplace_back(path, Hit{.distance = step.distance()});
     kept_surfaces_.push_back(step.surface());
     if (const TrailStep next = step.next()) next.prefetch();
   }
-  shader_.relight(landings_, kept_surfaces_);
-  for (size_t i = 0; i < relit_.size(); ++i) {
-    Landing& landing = landings_[i];
-    if (landing.lacks_page()) {  // It is a light's. The ray will be launched again.
-      park(relit_[i].attempt, landing);
-    } else if (landing.scatter.is_cut) {  // The frame that kept the step had another light cache.
-      advance(*frame_, landing, Sink{*this, relit_[i].attempt});
-    } else {
-      relit_[i].step.read_ray(landing.scatter.next);
-      advance(*frame_, landing,
-              Sink{.tracer = *this, .attempt = relit_[i].attempt, .followed = relit_[i].step});
-    }
+  shader_.relight(ends_, kept_surfaces_, [this](std::span<Landing> landings) {
+    const ScopedActivity doing(Activity::kTracing);
+    for (Landing& landing : landings) go_on_from_relit(landing);
+  });
+}
+
+void BundleTracer::go_on_from_relit(Landing& landing) {
+  const auto& [path, attempt, step] = relit_[landing.place];
+  if (landing.lacks_page()) {  // It is a light's. The ray will be launched again.
+    park(attempt, landing);
+  } else if (landing.scatter.is_cut) {  // The frame that kept the step had another light cache.
+    advance(*frame_, landing, Sink{*this, attempt});
+  } else {
+    step.read_ray(landing.scatter.next);
+    advance(*frame_, landing, Sink{.tracer = *this, .attempt = attempt, .followed = step});
   }
 }
 
 void BundleTracer::shade_landed() {
-  shader_.shade(landings_, path_memo_.surfaces_to_keep());
-  for (size_t i = 0; i < landings_.size(); ++i) {
-    Landing& landing = landings_[i];
-    const auto [attempt, hit, lineage] = arrivals_[i];
-    if (landing.lacks_page()) {
-      park(attempt, landing);
-      continue;
-    }
-    if (WalkMemo::ends_a_walk(landing)) walk_memo_.end(*landing.path);
-    const TrailStep step = path_memo_.keep(landing, *hit, *lineage);
-    advance(*frame_, landing,
-            Sink{*this, attempt, instance_to_search_first(landing), landing.hit.site, step});
-  }
+  const auto go_on = [this](std::span<Landing> landings) {
+    const ScopedActivity doing(Activity::kTracing);
+    for (Landing& landing : landings) go_on_from(landing);
+  };
+  shader_.shade(ends_, go_on, path_memo_.surfaces_to_keep());
   landed_.clear();
+}
+
+void BundleTracer::go_on_from(Landing& landing) {
+  const auto [attempt, hit, lineage] = arrivals_[landing.place];
+  if (landing.lacks_page()) return park(attempt, landing);
+  if (WalkMemo::ends_a_walk(landing)) walk_memo_.end(*landing.path);
+  const TrailStep step = path_memo_.keep(landing, *hit, *lineage);
+  advance(*frame_, landing,
+          Sink{*this, attempt, instance_to_search_first(landing), landing.hit.site, step});
 }
 
 bool BundleTracer::take_room_to_park(const std::vector<TexelRead>& reads) {

@@ -79,7 +79,9 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   void add_landing(const Wave<PathRay>& wave, size_t i);
   void land_guest(Attempt attempt, const PathRay& path, const Hit& hit);
   void relight_followers();
+  void go_on_from_relit(Landing& landing);
   void shade_landed();
+  void go_on_from(Landing& landing);
   bool has_room_to_park() const { return parked_bytes_ <= room_to_park_; }
   bool take_room_to_park(const std::vector<TexelRead>& reads);
   void park(Attempt attempt, Landing& landing);
@@ -123,7 +125,7 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   std::vector<Follower> followers_;
   std::vector<Follower> relit_;  // The last wave of those.
   std::vector<const uint8_t*> kept_surfaces_;
-  std::vector<Landing> landings_;
+  std::vector<RayEnd> ends_;
   std::vector<Arrival> arrivals_;  // Of each.
   Wave<ShadowRay> shadows_;
   Wave<ShadowRay> cast_shadows_;  // The last wave of those, from which more may come.

@@ -3,21 +3,12 @@
 #include <algorithm>
 #include <map>
 
+#include "base/in_place.h"
 #include "render/cast/ray_caster.h"
 #include "worker/reuse/trail.h"
 #include "worker/trace/trace_outbox.h"
 
 namespace ferry {
-
-// Has `emplace_back` build a value where it is to lie. To copy one that was just built, field by
-// field, stalls the processor.
-template <typename Make>
-struct InPlace {
-  explicit InPlace(Make maker) : make(maker) {}
-  operator std::invoke_result_t<Make>() const { return make(); }
-
-  Make make;
-};
 
 // Rays of any attempts that take their next step together.
 template <typename Record>
