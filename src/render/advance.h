@@ -60,10 +60,11 @@ void advance(const Frame& frame, const Landing& landing, RaySink auto&& sink) {
   if (scatter.next) sink.launch(*scatter.next);
 }
 
-// For a shadow ray that has searched its whole leg, and met `hit`. Its credit goes to whatever
-// ray takes its place.
+// For a shadow ray that has searched its whole leg, and met `hit` among the scene and the shot's
+// lights (cast/shadows_of_lights.h). Its credit goes to whatever ray takes its place.
 void advance(const Frame& frame, const ShadowRay& shadow, const Hit& hit, RaySink auto&& sink) {
-  if (arrives(frame, shadow, hit)) {
+  if (hit.kind != Hit::Kind::kBlocked &&
+      !(shadow.is_stepping() && hit.kind == Hit::Kind::kSheets)) {
     if (shadow.is_stepping()) {
       ShadowRay rest = shadow;
       rest.step = {};

@@ -14,17 +14,6 @@ namespace ferry {
 Hit with_shot_lights(const Frame& frame, const Ray& ray, const Hit& hit,
                      RayKind kind = RayKind::kSpread, LinkClass unlinked = 0, float time = 0);
 
-// Whether a shadow ray that met `hit` in the scene comes to the end of its leg. If it met sheets of
-// glass, its light has yet to be dimmed by them.
-inline bool arrives(const Frame& frame, const ShadowRay& shadow, const Hit& hit) {
-  if (hit.kind == Hit::Kind::kBlocked || (shadow.is_stepping() && hit.kind == Hit::Kind::kSheets))
-    return false;
-  if (frame.lights.areas().size() == 0) return true;
-  const auto [ray, distance] = shadow.leg();
-  return !frame.lights.occludes(ray, distance, frame.time_for_lights(shadow.key)) ||
-         !frame.objects.shot_lights_block(shadow.label.blockers);
-}
-
 // One site, with its region in memory.
 struct SiteGeometry {
   // Whether a hit's numbers are in range, since it may have come from another worker.

@@ -22,23 +22,25 @@ std::span<const PathMemo::Answer> PathMemo::recall(std::span<const PathRay> rays
   }
   for (const Answer& answer : answers_) table.prefetch(answer.name);
   constexpr uint32_t kUnknown = ~0U;
+  on_trails_.clear();
   for (Answer& answer : answers_) {
     if (!table.recall(answer.name, answer.hit, carried_)) {
       answer.ray = kUnknown;
     } else if (const std::optional<TrailStart> start = TrailStart::of(answer.hit)) {
       answer.trail = find(*start);
-      if (!answer.trail) answer.ray = kUnknown;
+      if (answer.trail) {
+        on_trails_.push_back(&answer);
+      } else {
+        answer.ray = kUnknown;
+      }
     }
   }
-  std::erase_if(answers_, [&](const Answer& answer) {
-    return answer.ray == kUnknown || (answer.trail && !reaches(rays[answer.ray], answer.trail));
-  });
+  find_stopped(
+      on_trails_.size(),
+      [&](size_t i) { return std::pair(&rays[on_trails_[i]->ray], on_trails_[i]->trail); },
+      [&](size_t i) { on_trails_[i]->ray = kUnknown; });
+  std::erase_if(answers_, [&](const Answer& answer) { return answer.ray == kUnknown; });
   return answers_;
-}
-
-bool PathMemo::reaches(const PathRay& path, TrailStep step) const {
-  return !frame_.lights.intersect(path.ray, step.distance(), path.kind(), path.unlinked,
-                                  frame_.time_for_lights(path.key));
 }
 
 uint64_t PathMemo::terms() {

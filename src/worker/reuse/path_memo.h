@@ -1,6 +1,7 @@
 #pragma once
 
 #include "render/shade/kept_surfaces.h"
+#include "shading/lights/light_screen.h"
 #include "worker/reuse/cast_table.h"
 
 namespace ferry {
@@ -22,8 +23,10 @@ class PathMemo {
 
   // In the order of the rays. They last until the next call, and their steps until `end_turn`.
   std::span<const Answer> recall(std::span<const PathRay> rays);
-  // Whether the ray still comes to that step, with none of this frame's lights in its way.
-  bool reaches(const PathRay& path, TrailStep step) const;
+  // Calls `stop(i)`, from the last to the first, for each of `count` rays that no longer comes to
+  // its step, since one of this frame's lights is in its way. `way_of(i)` gives the ray and the
+  // step.
+  void find_stopped(size_t count, auto way_of, auto stop) const;
 
   // For the shader to fill in. It is null if no trails are being written.
   KeptSurfaces* surfaces_to_keep();
@@ -37,7 +40,7 @@ class PathMemo {
   void end_turn(bool has_failed);
 
   size_t memory() const {
-    return allocated_bytes(answers_, hits_, starts_, ray_) + surfaces_.memory();
+    return allocated_bytes(answers_, on_trails_, hits_, starts_, ray_) + surfaces_.memory();
   }
 
  private:
@@ -55,6 +58,7 @@ class PathMemo {
   CarriedInstances& carried_;
   std::optional<uint64_t> terms_;
   std::vector<Answer> answers_;
+  std::vector<Answer*> on_trails_;
   Unsaved hits_;
   Unsaved starts_;
   KeptSurfaces surfaces_;
@@ -69,5 +73,23 @@ class PathMemo {
   uint32_t resting_waves_ = 0;
   bool is_writing_ = false;
 };
+
+void PathMemo::find_stopped(size_t count, auto way_of, auto stop) const {
+  if (frame_.lights.areas().size() == 0) return;
+  std::array<LightProbe, LightProbe::kMostAtOnce> probes;
+  for (size_t some = 0; count > 0; count -= some) {
+    some = min(count, probes.size());
+    for (size_t i = 0; i < some; ++i) {
+      const auto [path, step] = way_of(count - 1 - i);
+      probes[i] = {&path->ray, step.distance(), frame_.time_for_lights(path->key)};
+    }
+    for (const int i : Bits(screen_for_lights(frame_.lights.areas(), {probes.data(), some}))) {
+      const PathRay& path = *way_of(count - 1 - i).first;
+      if (frame_.lights.intersect(path.ray, probes[i].limit, path.kind(), path.unlinked,
+                                  probes[i].time))
+        stop(count - 1 - i);
+    }
+  }
+}
 
 }  // namespace ferry

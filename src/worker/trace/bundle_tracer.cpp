@@ -2,6 +2,7 @@
 
 #include "base/system/activity.h"
 #include "render/advance.h"
+#include "render/cast/shadows_of_lights.h"
 
 namespace ferry {
 namespace {
@@ -237,7 +238,7 @@ void BundleTracer::follow(Attempt attempt, const PathRay& path, TrailStep from) 
   if (must_wait(path)) return launch(attempt, path);
   if (from.leaves_the_scene()) {
     land(attempt, path, {}, {.is_recalled = true});
-  } else if (const TrailStep next = from.next(); next && path_memo_.reaches(path, next)) {
+  } else if (const TrailStep next = from.next(); next) {
     followers_.emplace_back(InPlace([&] { return Follower{path, attempt, next}; }));
   } else {
     return launch(attempt, path);
@@ -252,7 +253,9 @@ void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor
   const uint64_t fingerprint = from ? RayRecord::fingerprint(shadow) : 0;
   if (const auto met = from ? from.recall_shadow(fingerprint) : std::nullopt) {
     ++output_.reused_shadows;
-    return advance(*frame_, shadow, {.kind = *met}, Sink{*this, attempt});
+    Hit hit{.kind = *met};
+    block_by_shot_lights(*frame_, shadow, hit);
+    return advance(*frame_, shadow, hit, Sink{*this, attempt});
   }
   shadows_.add(attempt, shadow, InPlace([&] { return Cast::of_shadow(*frame_, shadow, cursor); }),
                {from, fingerprint});
@@ -267,6 +270,7 @@ void BundleTracer::run_waves_of(size_t least) {
       const auto [region, group] = waiting_.take_largest();
       admit(region, group);
     }
+    stop_followers_at_lights();
     recall_paths();
     cast_wave();
     std::swap(paths_, cast_paths_);
@@ -279,6 +283,20 @@ void BundleTracer::run_waves_of(size_t least) {
     // The waves now hold only new rays. Clearing the table keeps it from growing through a turn.
     if (waiting_.size() == 0) caster_.carried().forget_hits();
   }
+}
+
+// A path that one of this frame's lights stops short of its step is cast after all.
+void BundleTracer::stop_followers_at_lights() {
+  path_memo_.find_stopped(
+      followers_.size(),
+      [&](size_t i) { return std::pair(&followers_[i].path, followers_[i].step); },
+      [&](size_t i) {
+        --output_.rays;
+        --output_.reused_paths;
+        launch(followers_[i].attempt, followers_[i].path);
+        followers_[i] = followers_.back();
+        followers_.pop_back();
+      });
 }
 
 // A hit's region is still needed, to shade it, and so is still worth a replica.
@@ -371,6 +389,7 @@ void BundleTracer::add_landing(const Wave<PathRay>& wave, size_t i) {
 void BundleTracer::settle_shadows() {
   std::swap(shadows_, cast_shadows_);
   shadows_.clear();
+  block_by_shot_lights(*frame_, cast_shadows_.records, cast_shadows_.casts);
   for (size_t i = 0; i < cast_shadows_.size(); ++i) {
     const Attempt attempt = cast_shadows_.attempts[i];
     ShadowRay& shadow = cast_shadows_.records[i];

@@ -63,6 +63,7 @@ class BundleTracer final : public Tracer, private ShadingSource, private RegionF
   void follow(Attempt attempt, const PathRay& path, TrailStep from);
   void launch(Attempt attempt, const ShadowRay& shadow, const Cursor& cursor, TrailStep from);
   void run_waves_of(size_t least);
+  void stop_followers_at_lights();
   void recall_paths();
   void cast_wave();
   void admit(uint32_t region, const WaitingRoom::Group& group);
