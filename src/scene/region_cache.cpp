@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/system/activity.h"
+#include "base/system/record_pool.h"
 #include "base/system/resources.h"
 
 namespace ferry {
@@ -194,9 +195,9 @@ std::shared_ptr<const ResidentRegion> RegionCache::load(uint32_t region, const R
       companions.push_back(get_companion(asset, read, pages));
     }
     const BlobId& id = scene_.regions()[region].blob;
-    return std::make_shared<const ResidentRegion>(
-        read_sized(id, scene_.regions()[region].bytes, read), std::move(companions),
-        blobs_.name_of(id), settling());
+    return std::allocate_shared<const ResidentRegion>(
+        PooledAllocator<ResidentRegion>(), read_sized(id, scene_.regions()[region].bytes, read),
+        std::move(companions), blobs_.name_of(id), settling());
   });
 }
 

@@ -6,10 +6,16 @@
 
 namespace ferry {
 
+inline constexpr size_t kHugePageBytes = size_t{2} << 20;
+
 // Addresses that stay readable for as long as it lives. They read as zeros, and take no memory,
-// until they are written to.
+// until they are written to. One that is large enough is in huge pages, so that reading it at
+// random does not miss the TLB.
 class Reservation {
  public:
+  // `memory` is the process's cap. The larger it is, the more of a huge page may go unused.
+  static void allow_huge_pages(uint64_t memory);
+
   explicit Reservation(size_t bytes);
   ~Reservation();
   Reservation(const Reservation&) = delete;

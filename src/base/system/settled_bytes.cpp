@@ -14,7 +14,6 @@ namespace ferry {
 namespace {
 
 constexpr size_t kPageBytes = 4096;
-constexpr size_t kHugePageBytes = 512 * kPageBytes;
 // Packed bytes take whole pages, which would waste too much on anything smaller than this.
 constexpr size_t kLeastPacked = 16 * kPageBytes;
 constexpr size_t kStretchBytes = 32 * kHugePageBytes;
@@ -65,6 +64,7 @@ class SettledBytes::Stretch {
 };
 
 void SettledBytes::allow_huge_pages(uint64_t memory) {
+  Reservation::allow_huge_pages(memory);
   open_stretches = min<uint64_t>(memory / 64 / kHugePageBytes, kMostOpenStretches);
 }
 

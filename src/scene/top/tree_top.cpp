@@ -67,8 +67,18 @@ std::vector<Placed> worth_unpacking(const std::map<AssetKey, Placed>& placed) {
 
 }  // namespace
 
+// The nodes and the leaves, while they grow.
+struct TreeTop::Draft {
+  void unpack_leaves(const Region& region, int32_t tree, std::span<Branch> branches, size_t most);
+  TreeLink add_tree(std::vector<Branch> branches, std::span<const RaySegment> rays);
+
+  std::vector<TopNode> nodes;
+  std::vector<TopLeaf> leaves;
+};
+
 TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t most_leaves,
                  std::span<const RaySegment> rays) {
+  Draft draft;
   std::vector<bool> is_chosen(map.region_count());
   std::map<uint32_t, std::vector<Branch>> branches;
   std::map<AssetKey, Placed> placed;
@@ -82,7 +92,7 @@ TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t mo
     const std::span<Branch> own = std::span(all).subspan(first);
     for (const uint32_t tree : Bits(region->trees())) {
       if (tree == RegionTrees::kTriangles)
-        unpack_leaves(region->geometry(), number, own, most_leaves / 2);
+        draft.unpack_leaves(region->geometry(), number, own, most_leaves / 2);
       if (tree == RegionTrees::kWholeInstances) count_instances(*region, number, own, placed);
       members_.push_back({site, tree});
       ++number;
@@ -90,38 +100,49 @@ TreeTop::TreeTop(const SceneMap& map, std::span<const Choice> choices, size_t mo
   }
   for (const Placed& each : worth_unpacking(placed)) {
     const Region& prototype = *each.prototype->prototype();
-    if (leaves_.size() + prototype.triangle_nodes.size() * BvhNode::kWidth > most_leaves) continue;
+    if (draft.leaves.size() + prototype.triangle_nodes.size() * BvhNode::kWidth > most_leaves)
+      continue;
     std::vector<Branch> own;
     open_branches(prototype, TreeLink::kNowhere, UINT32_MAX, own);
-    unpack_leaves(prototype, TreeLink::kNowhere, own, SIZE_MAX);
-    prototypes_.push_back({each.prototype->key(), add_tree(std::move(own), {})});
+    draft.unpack_leaves(prototype, TreeLink::kNowhere, own, SIZE_MAX);
+    prototypes_.push_back({each.prototype->key(), draft.add_tree(std::move(own), {})});
   }
   std::ranges::sort(prototypes_, {}, &Prototype::key);
   for (uint32_t tree = 0; tree < map.trees().size(); ++tree) roots_.push_back(root_of(map, tree));
   for (auto& [tree, own] : branches) {
     add_others(map, map.trees()[tree], is_chosen, own);
-    roots_[tree] = add_tree(std::move(own), tree == SceneMap::kWorld ? rays : rays.first(0));
+    roots_[tree] = draft.add_tree(std::move(own), tree == SceneMap::kWorld ? rays : rays.first(0));
   }
-  nodes_.shrink_to_fit();
-  leaves_.shrink_to_fit();
+  if (!draft.nodes.empty()) settle(draft);
+}
+
+// A large top takes thousands of small pages, and a ray would miss the TLB at most of its steps.
+void TreeTop::settle(const Draft& draft) {
+  memory_.emplace(std::span(draft.nodes).size_bytes() + std::span(draft.leaves).size_bytes());
+  auto* const nodes = static_cast<TopNode*>(memory_->start());
+  auto* const leaves = reinterpret_cast<TopLeaf*>(
+      std::uninitialized_copy(draft.nodes.begin(), draft.nodes.end(), nodes));
+  std::uninitialized_copy(draft.leaves.begin(), draft.leaves.end(), leaves);
+  nodes_ = {nodes, draft.nodes.size()};
+  leaves_ = {leaves, draft.leaves.size()};
 }
 
 // The parts of a leaf that was split come one after another, and share its copy.
-void TreeTop::unpack_leaves(const Region& region, int32_t tree, std::span<Branch> branches,
-                            size_t most) {
+void TreeTop::Draft::unpack_leaves(const Region& region, int32_t tree, std::span<Branch> branches,
+                                   size_t most) {
   BvhLink last{};
   for (auto& [box, to] : branches) {
     if (to.tree != tree || !to.link.is_leaf()) continue;
     if (to.link.bits != last.bits) {
-      if (leaves_.size() >= most) return;
-      leaves_.push_back(TopLeaf::of(to, &region.triangle_words[to.link.index()]));
+      if (leaves.size() >= most) return;
+      leaves.push_back(TopLeaf::of(to, &region.triangle_words[to.link.index()]));
       last = to.link;
     }
-    to = {BvhLink::to(static_cast<uint32_t>(leaves_.size() - 1), last.count()), TreeLink::kTop};
+    to = {BvhLink::to(static_cast<uint32_t>(leaves.size() - 1), last.count()), TreeLink::kTop};
   }
 }
 
-TreeLink TreeTop::add_tree(std::vector<Branch> branches, std::span<const RaySegment> rays) {
+TreeLink TreeTop::Draft::add_tree(std::vector<Branch> branches, std::span<const RaySegment> rays) {
   if (branches.empty()) return {};
   std::vector<Box> boxes;
   boxes.reserve(branches.size());
@@ -132,9 +153,9 @@ TreeLink TreeTop::add_tree(std::vector<Branch> branches, std::span<const RaySegm
   // Siblings lie side by side, and a small subtree in one page of memory.
   std::vector<std::pair<size_t, uint32_t>> pending;  // Wide node, binary node.
   const auto add_node = [&](uint32_t source) {
-    pending.emplace_back(nodes_.size(), source);
-    nodes_.emplace_back();
-    return TreeLink{BvhLink::to(static_cast<uint32_t>(nodes_.size() - 1), 0), TreeLink::kTop};
+    pending.emplace_back(nodes.size(), source);
+    nodes.emplace_back();
+    return TreeLink{BvhLink::to(static_cast<uint32_t>(nodes.size() - 1), 0), TreeLink::kTop};
   };
   const TreeLink root = add_node(0);
   while (!pending.empty()) {
@@ -148,7 +169,7 @@ TreeLink TreeTop::add_tree(std::vector<Branch> branches, std::span<const RaySegm
                                              : Branch{child.box, add_node(index)});
     }
     node.set_orders();
-    nodes_[place] = node;
+    nodes[place] = node;
   }
   return root;
 }

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <optional>
+
 #include "base/sorted.h"
+#include "base/system/reserved_array.h"
 #include "geometry/ray_fit.h"
 #include "scene/resident_region.h"
 #include "scene/scene_map.h"
@@ -51,11 +54,13 @@ class TreeTop {
     TreeLink root;
   };
 
-  void unpack_leaves(const Region& region, int32_t tree, std::span<Branch> branches, size_t most);
-  TreeLink add_tree(std::vector<Branch> branches, std::span<const RaySegment> rays);
+  struct Draft;
 
-  std::vector<TopNode> nodes_;
-  std::vector<TopLeaf> leaves_;
+  void settle(const Draft& draft);
+
+  std::optional<Reservation> memory_;  // Of the nodes and the leaves.
+  std::span<const TopNode> nodes_;
+  std::span<const TopLeaf> leaves_;
   std::vector<Prototype> prototypes_;
   std::vector<Member> members_;
   std::vector<TreeLink> roots_;
