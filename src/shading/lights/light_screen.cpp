@@ -114,8 +114,9 @@ uint64_t cross_root(const BvhNode& root, std::span<const LightProbe> probes, flo
   for (size_t i = 0; i < leaves.size; ++i) {
     const uint32_t ray = leaves.rays[i];
     const uint32_t emitter = tree.order[leaves.links[i].index()];
-    if (lights.distance_to(emitter, *probes[ray].ray, slabs[ray], reach_of(ray), probes[ray].time))
-      hits |= uint64_t{1} << ray;
+    const std::optional<float> distance =
+        lights.distance_to(emitter, *probes[ray].ray, slabs[ray], reach_of(ray), probes[ray].time);
+    if (distance && *distance <= reach_of(ray)) hits |= uint64_t{1} << ray;
   }
   return hits;
 }

@@ -188,6 +188,10 @@ TEST(AreaLights, TheHitIsTheNearestOfMany) {
     const uint64_t screened = screen_for_lights(lights.areas(), probes);
     ASSERT_EQ(screened >> 1, hit ? 0b11 : 0);
     ASSERT_TRUE((screened & 1) != 0 ? nearest.first < 3 : !lights.intersect(ray, 1));
+    // With no slack it is exact, as a shadow ray needs, which ends just short of its light.
+    const std::array<LightProbe, 2> shadows = {
+        {{&ray, std::nextafter(nearest.first, 0.0f), 0}, {&ray, nearest.first, 0}}};
+    ASSERT_EQ(screen_for_lights(lights.areas(), shadows, 1), hit ? 0b10 : 0);
     if (!hit) continue;
     ASSERT_EQ(lights.surface(kMote, ray.direction, *hit).reflectance.r, nearest.second / 300.0f);
   }
