@@ -1,5 +1,6 @@
 #include "render/cast/shadows_of_lights.h"
 
+#include "render/wave_prefetch.h"
 #include "shading/lights/light_screen.h"
 
 namespace ferry {
@@ -21,6 +22,8 @@ void block_by_shot_lights(const Frame& frame, std::span<const ShadowRay> shadows
   for (uint32_t next = 0; next < casts.size();) {
     size_t count = 0;
     for (; next < casts.size() && count < places.size(); ++next) {
+      prefetch_after(casts, next);
+      prefetch_after(shadows, next);
       places[count] = next;
       count += size_t{casts[next].hit.kind != Hit::Kind::kBlocked} &
                size_t{casts[next].cursor.site == kNoSite};

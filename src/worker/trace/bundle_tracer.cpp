@@ -239,7 +239,7 @@ void BundleTracer::follow(Attempt attempt, const PathRay& path, TrailStep from) 
   if (from.leaves_the_scene()) {
     land(attempt, path, {}, {.is_recalled = true});
   } else if (const TrailStep next = from.next(); next) {
-    followers_.emplace_back(InPlace([&] { return Follower{path, attempt, next}; }));
+    append_ahead(followers_, InPlace([&] { return Follower{path, attempt, next}; }));
   } else {
     return launch(attempt, path);
   }
@@ -359,6 +359,9 @@ void BundleTracer::settle_paths() {
   ends_.clear();
   arrivals_.clear();
   for (size_t i = 0; i < cast_paths_.size(); ++i) {
+    prefetch_after(cast_paths_.records, i);
+    prefetch_after(cast_paths_.casts, i);
+    prefetch_after(cast_paths_.lineages, i);
     const Attempt attempt = cast_paths_.attempts[i];
     const PathRay& path = cast_paths_.records[i];
     const Cast& cast = cast_paths_.casts[i];
@@ -382,8 +385,8 @@ bool BundleTracer::can_shade(const Hit& hit) {
 }
 
 void BundleTracer::add_landing(const Wave<PathRay>& wave, size_t i) {
-  ends_.emplace_back(wave.records[i], wave.casts[i].hit);
-  arrivals_.push_back({wave.attempts[i], &wave.casts[i].hit, &wave.lineages[i]});
+  append_ahead(ends_, wave.records[i], wave.casts[i].hit);
+  append_ahead(arrivals_, Arrival{wave.attempts[i], &wave.casts[i].hit, &wave.lineages[i]});
 }
 
 void BundleTracer::settle_shadows() {
@@ -391,6 +394,7 @@ void BundleTracer::settle_shadows() {
   shadows_.clear();
   block_by_shot_lights(*frame_, cast_shadows_.records, cast_shadows_.casts);
   for (size_t i = 0; i < cast_shadows_.size(); ++i) {
+    prefetch_after(cast_shadows_.records, i);
     const Attempt attempt = cast_shadows_.attempts[i];
     ShadowRay& shadow = cast_shadows_.records[i];
     const Cast& cast = cast_shadows_.casts[i];

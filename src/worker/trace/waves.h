@@ -5,6 +5,7 @@
 
 #include "base/in_place.h"
 #include "render/cast/ray_caster.h"
+#include "render/wave_prefetch.h"
 #include "worker/reuse/trail.h"
 #include "worker/trace/trace_outbox.h"
 
@@ -23,10 +24,10 @@ struct Wave {
   // `cast` is a Cast, or an InPlace that makes one.
   void add(TraceOutbox::Attempt attempt, const Record& record, const auto& cast,
            const Lineage& lineage = {}) {
-    records.push_back(record);
+    append_ahead(records, record);
     attempts.push_back(attempt);
-    casts.emplace_back(cast);
-    lineages.push_back(lineage);
+    append_ahead(casts, cast);
+    append_ahead(lineages, lineage);
   }
   void add(const Wave& other) {
     for (size_t i = 0; i < other.size(); ++i)
