@@ -87,6 +87,7 @@ the commits that it cites.
 | [film-and-counts](film-and-counts.md) † | How does each sample count exactly once? | Two workers keep each tile's exact sums, and etcd has only its count. | 530 MB of sums for a 4K frame stay out of etcd |
 | [folders-and-buckets](folders-and-buckets.md) | How does a node talk to a store that may hang? | By blocking calls on threads that nobody joins, with libcurl for S3. | A call ends after 20 s with no progress |
 | [giving-way](giving-way.md) | When is a leader or a worker with one lasting fault passed over? | Once another has shown that it would do better. | - |
+| [holding-a-stopped-job](holding-a-stopped-job.md) | What becomes of a job's rays when it stops? | Workers keep the job loaded, and give it no turns, until other work needs its memory. | A pause of two minutes retries and discards no path |
 | [hung-disks](hung-disks.md) | What if a worker's disk hangs? | Workers time their disk calls, and the leader holds an outlier down. | A frame goes on after 11 s, where it had stalled until the disk came back |
 | [job-numbers](job-numbers.md) | How does a restored farm avoid giving a number twice? | Each leader draws random runs of nine-digit numbers. | One chance in 900,000 for each run |
 | [joining-and-draining](joining-and-draining.md) † | How do workers join and leave? | A newcomer takes runs of regions from the others. A drain reuses the ordinary repairs. | Stopping a drained worker retried no path |

@@ -29,7 +29,7 @@ That deleted `LeastPatience`, the list of abandoned attempts, the rule for a hom
 | And blame waits for 20 calls to the median disk | Two timings of four pass. In the others one turn read regions for over two minutes |
 | For 100 calls | All eight pass |
 
-That all eight passed was partly luck. Where the kills take both copies of a region, the job is stopped and drops its rays, so [the bug](bugs/busy-disks-repeat-work.md) is open again.
+That all eight passed was partly luck. Where the kills take both copies of a region, the job is stopped and drops its rays, so [the bug](bugs/busy-disks-repeat-work.md) was open again until [stopped jobs were held](holding-a-stopped-job.md).
 
 ## What a lost machine costs
 
@@ -54,5 +54,5 @@ To tell homes of a death only through the plan, and to let each row answer as on
 With roll calls few paths are retried, 95,000 in 120 s for a frame of 48,000, and yet 5.5 times the frame's rays are cast: the rest dies with its home or its keeper. Finished pixels would have to outlive both.
 Counting by sample would also stop results from being merged by pixel, which every frame would pay for.
 
-Roll calls are a step toward [walks that outlast the time between stops](bugs/stops-outrun-long-paths.md). While no other job is traced, workers could keep a stopped job's rays and attempts, and a roll call would find whatever was dropped. That was not built.
+Roll calls are a step toward [walks that outlast the time between stops](bugs/stops-outrun-long-paths.md). While no other job is traced, workers could keep a stopped job's rays and attempts, and a roll call would find whatever was dropped. That was [built later](holding-a-stopped-job.md).
 [Tiny workers](bugs/tiny-workers-outlast-the-simulator.md) and [shares beside a flood](bugs/resting-job-loses-its-share.md) have other causes, and their tests fail as before.

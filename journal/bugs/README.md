@@ -8,7 +8,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A light cache is a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
@@ -16,7 +15,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
-- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
 ## Fixed: lost data
@@ -692,6 +690,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
+- [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
@@ -881,6 +880,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
 - [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
+- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [Smoke was refused for a fast voxel that carried none of it](stray-speed-is-refused.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)

@@ -1,6 +1,6 @@
 # A job that is stopped more often than its longest path takes gets no further
 
-**Status:** open. **Kind:** slowness under constant faults. **Reproductions:** the test below.
+**Status:** fixed. **Kind:** slowness under constant faults. **Reproductions:** the test below.
 
 **How it showed.** A simulated frame with subsurface walks, on workers whose turns take 300 ms, was paused every 20 s. It stood at 78% for the last ten of forty stops. Such a frame ends, exact, once the stops do.
 
@@ -8,6 +8,10 @@
 
 **Cause.** A stop keeps the finished pixels, and drops every ray in flight. A walk that changes workers a hundred times takes over 20 s there, so its pixel starts again each time.
 
-**Fix.** None has been tried. Keeping finished samples would not help, since one path is too long. Workers would have to keep the rays of a job that they no longer trace, or finish them, and a job is mostly stopped for its memory or its threads.
+**Fix.** Workers [hold a job that stops](../holding-a-stopped-job.md), with its rays and attempts, for as long as no other job is traced.
 
-**Test.** `simulator.WorkUnderWay.AddsUpThoughItsWalksOutlastTheTimeBetweenStops`, which is marked as expected to fail.
+**Test.** `simulator.WorkUnderWay.AddsUpThoughItsWalksOutlastTheTimeBetweenStops`, with eight timings.
+
+**Cost.** A paused job keeps its memory on an idle farm.
+
+**What is left.** A job that is stopped to make room for another still loses its rays. A scene is not stopped before one of its jobs has recorded some progress, or five minutes have passed.

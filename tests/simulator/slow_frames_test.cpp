@@ -260,7 +260,7 @@ TEST(BusyDisks, HaveLittleTracedTwiceWhileNoWorkerIsKilled) {
 }
 
 TEST(BusyDisks, HaveLittleTracedTwiceThoughATenthOfTheWorkersAreKilled) {
-  testing::known_bug<BusyDisks>("busy-disks-repeat-work");
+  for (uint64_t timing = 0; timing < 8; ++timing) EXPECT_EQ(BusyDisks(timing).play(), "");
 }
 
 }  // namespace

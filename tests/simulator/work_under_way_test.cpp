@@ -1,5 +1,4 @@
 #include "simulator/calm_farm.h"
-#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -95,7 +94,7 @@ struct WalksBetweenStops : SlowPieces {
 };
 
 TEST_F(WorkUnderWay, AddsUpThoughItsWalksOutlastTheTimeBetweenStops) {
-  testing::known_bug<WalksBetweenStops>("stops-outrun-long-paths");
+  for (uint64_t timing = 0; timing < 8; ++timing) EXPECT_EQ(WalksBetweenStops(timing).play(), "");
 }
 
 TEST_F(WorkUnderWay, IsNotAwaitedFromAStraggler) {
@@ -106,12 +105,25 @@ TEST_F(WorkUnderWay, IsNotAwaitedFromAStraggler) {
   EXPECT_GT(sightings_[Sighting::kDeadline], 0U);
 }
 
+TEST_F(WorkUnderWay, OutlastsAPauseWhileNoOtherJobIsTraced) {
+  const Artist& artist = begin_a_frame();
+  set_paused(true);
+  run_for(1min);
+  const uint64_t rays = final_counters().rays();
+  run_for(1min);
+  EXPECT_EQ(final_counters().rays(), rays);
+  set_paused(false);
+  ASSERT_TRUE(finishes(artist, 10min));
+  const pb::JobCounters counters = final_counters();
+  EXPECT_EQ(counters.retried_paths() + counters.discarded_paths(), 0);
+}
+
 TEST_F(WorkUnderWay, IsCountedByExplainIfAPauseDiscardsIt) {
   begin_a_frame();
   set_paused(true);
-  run_for(3s);
   pb::ApiRequest request;
   request.mutable_explain()->set_job(job_.job());
+  ASSERT_TRUE(finishes(order(), 10min));
   EXPECT_GT(ask(request).explanation().retries().discarded(), 0);
 }
 

@@ -46,20 +46,22 @@ JobLoader::JobLoader(const WorkerContext& context, BlobFetcher& fetcher,
       scenes_(scenes),
       memory_(memory),
       broker_(broker),
-      on_change_(std::move(on_change)) {}
+      on_change_(std::move(on_change)) {
+  broker_.call_when_short([this] {
+    if (let_go_of_held_jobs(true)) broker_.set_job_demand(memory_demand());
+  });
+}
 
 void JobLoader::apply(const pb::JobPlan& plan) {
   if (const Job* job = find(plan.job())) {
     for (const pb::BlobRef& blob : plan.endangered()) save(*job, blob_id(blob));
   }
-  if (!plan.tracing()) {
-    if (const Job* job = find(plan.job()); job != nullptr && job->common)
-      handed_on_[owner_of(job_number(plan.job()))] = *job;
-    return forget_job(plan.job());
-  }
+  if (!plan.tracing()) return stop(plan.job());
   // The leader may move a job to another scene with the same body, and it is then loaded anew.
-  if (const Job* job = find(plan.job()); job != nullptr && job->plan.scene() == plan.scene())
+  if (Job* job = find(plan.job()); job != nullptr && job->plan.scene() == plan.scene()) {
+    job->is_held = false;
     return;
+  }
   // A malformed id is refused here, since a later review would have nobody to throw to.
   for (const pb::BlobRef& blob : blobs_of(plan)) blob_id(blob);
   Job& job = jobs_[job_number(plan.job())] = {plan, {plan.job()}};
@@ -77,6 +79,25 @@ void JobLoader::apply(const pb::JobPlan& plan) {
   }
 }
 
+// A stage before the frame mostly stops because it has ended.
+void JobLoader::stop(JobId id) {
+  Job* job = find(id);
+  if (job == nullptr) return;
+  if (job->common) handed_on_[owner_of(job_number(id))] = *job;
+  job->is_held = is_a_frame(job_number(id)) && ready_by_id(id) != nullptr;
+  if (!job->is_held) forget_job(id);
+}
+
+// The parts that have its rays and pieces are told later, since the caller may be one of them.
+bool JobLoader::let_go_of_held_jobs(bool of_all) {
+  return 0 < std::erase_if(jobs_, [&](const auto& entry) {
+           const Job& job = entry.second;
+           if (!job.is_held || (!of_all && scenes_.find(job.plan.scene()) != nullptr)) return false;
+           context_.runtime.after({}, [this, id = job.plan.job()] { on_change_(id); });
+           return true;
+         });
+}
+
 // The leader hears of the new copy as of any other, and has those that are surplus deleted.
 void JobLoader::save(const Job& job, const BlobId& id) {
   const auto blob = job.blobs.find(id);
@@ -92,12 +113,13 @@ void JobLoader::forget_job(JobId job) {
 
 void JobLoader::review() {
   handed_on_.clear();
+  let_go_of_held_jobs(!planned().empty());
   find_room();
   broker_.set_job_demand(memory_demand());
   load_jobs();
   for (auto& [number, job] : jobs_) {
     if (const auto* scene = scenes_.find(job.plan.scene())) {
-      job.loaded.servers = scene->servers;
+      job.loaded.servers = job.is_held ? scene->last_servers : scene->servers;
       job.loaded.suppliers = scene->suppliers;
     }
   }
@@ -106,7 +128,8 @@ void JobLoader::review() {
 // A loaded index takes up to twice the size of its blob.
 void JobLoader::expect(const std::string& id) {
   const PlannedScenes::Scene* scene = scenes_.find(id);
-  if (scene == nullptr || !jobs_.empty() || memory_.find(id) || !memory_.is_half_empty()) return;
+  if (scene == nullptr || !planned().empty() || memory_.find(id) || !memory_.is_half_empty())
+    return;
   if (scene->is_too_large || scene->index.bytes() > context_.budget.scene / 8) return;
   if (context_.blobs.has(blob_id(scene->index)) && !context_.cluster.is_drained())
     load_scene(scene->index);
@@ -177,7 +200,9 @@ bool JobLoader::is_first_of_its_scene(const LoadedJob& job) const {
 std::vector<JobId> JobLoader::planned() const {
   std::vector<JobId> jobs;
   jobs.reserve(jobs_.size());
-  for (const auto& entry : jobs_) jobs.push_back(entry.second.plan.job());
+  for (const auto& [number, job] : jobs_) {
+    if (!job.is_held) jobs.push_back(job.plan.job());
+  }
   return jobs;
 }
 

@@ -7,6 +7,9 @@ namespace ferry {
 // Loads the scene, shot, images and light cache of each job that the plan says to trace, and builds
 // its Frame. Jobs load concurrently, so a draft does not wait for another job's large or missing
 // image.
+//
+// A job that stops is held, as long as no other work wants this worker's memory. It stays ready, so
+// its rays and pieces stay too, and it goes on from there. It is in no lineup, so it gets no turns.
 class JobLoader {
  public:
   // `on_change` is called when a job has become ready, or its report has changed.
@@ -21,11 +24,13 @@ class JobLoader {
   // Loads a scene that no job needs yet, if this worker is idle and has much memory to spare.
   void expect(const std::string& scene);
 
-  // These three take a job's number. `ready` returns null until the job can be traced.
+  // These four take a job's number. `ready` returns null until the job can be traced.
   bool is_planned(uint32_t job) const { return jobs_.contains(job); }
   const LoadedJob* ready(uint32_t job) const;
   // Whether the job is planned, and fits this worker's memory. Otherwise it is not loaded.
   bool has_room_for(uint32_t job) const;
+  bool is_held(uint32_t job) const { return is_planned(job) && jobs_.at(job).is_held; }
+  // Leaves out those that are held.
   std::vector<JobId> planned() const;
   // Returns the numbers of the jobs that are ready, by priority.
   std::vector<uint32_t> lineup() const;
@@ -60,12 +65,16 @@ class JobLoader {
     std::set<BlobId> requested;
     bool has_room = false;
     bool is_building = false;
+    bool is_held = false;
     uint64_t frame_bytes = 0;
     std::string waiting_for;
     std::string failure;
     bool is_bad_input = false;
   };
 
+  void stop(JobId job);
+  // Of all, or else of those whose scenes are gone. Returns whether there were any.
+  bool let_go_of_held_jobs(bool of_all);
   void save(const Job& job, const BlobId& id);
   void find_room();
   void load_jobs();

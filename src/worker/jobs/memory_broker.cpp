@@ -30,6 +30,11 @@ void MemoryBroker::set_job_demand(SceneMemory::Demand demand) {
   make_room();
 }
 
+bool MemoryBroker::can_reserve(uint64_t bytes) {
+  if (bytes > memory_.room_to_reserve()) make_do_();
+  return bytes <= memory_.room_to_reserve();
+}
+
 bool MemoryBroker::reserve(uint64_t bytes) {
   if (!can_reserve(bytes)) return false;
   reserved_ += bytes;
@@ -39,6 +44,7 @@ bool MemoryBroker::reserve(uint64_t bytes) {
 }
 
 uint64_t MemoryBroker::reserve_all() {
+  make_do_();
   if (memory_.drop_all()) reclaim();
   const uint64_t bytes = memory_.room_to_reserve();
   reserve(bytes);

@@ -13,10 +13,12 @@ class MemoryBroker {
   MemoryBroker(Runtime& runtime, uint64_t cap, SceneMemory& memory, Replicators& replicators);
 
   void set_job_demand(SceneMemory::Demand demand);
+  // `make_do` is called before other work is refused memory, and may lower the jobs' demand.
+  void call_when_short(std::function<void()> make_do) { make_do_ = std::move(make_do); }
   // Takes memory from the regions, replicas and pages. Returns false if the jobs' frames leave too
   // little.
   bool reserve(uint64_t bytes);
-  bool can_reserve(uint64_t bytes) const { return bytes <= memory_.room_to_reserve(); }
+  bool can_reserve(uint64_t bytes);
   // Frees the memory of all scenes and pages, and reserves as much as can be. Returns how much that
   // is. No job may be being traced.
   uint64_t reserve_all();
@@ -35,6 +37,7 @@ class MemoryBroker {
   SceneMemory& memory_;
   Replicators& replicators_;
   SceneMemory::Demand job_demand_;
+  std::function<void()> make_do_ = [] {};
   uint64_t reserved_ = 0;
   Lifetime lifetime_;
 };

@@ -125,6 +125,13 @@ void PageFetcher::describe(uint32_t job, pb::JobReport& report) const {
     report.set_trouble(fmt::format("its rays wait for texture pages from {}", oldest->address));
 }
 
+void PageFetcher::review() {
+  if (stranded_.empty()) return;
+  unasked_.insert(unasked_.end(), stranded_.begin(), stranded_.end());
+  stranded_.clear();
+  ask_more();
+}
+
 void PageFetcher::ask_more() {
   const size_t most_out = kPagesOutPerThread * context_.options.threads;
   do {
@@ -134,6 +141,8 @@ void PageFetcher::ask_more() {
       const WorkerNumber source = source_of(wanted);
       if (context_.cluster.address_of(source) != nullptr) {
         queues_.add({source, wanted.mode}, name);
+      } else if (loader_.is_held(wanted.job)) {
+        stranded_.push_back(name);
       } else {
         give_up(name);
       }

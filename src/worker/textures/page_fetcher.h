@@ -36,6 +36,8 @@ class PageFetcher {
               PageCache& cache, Handlers handlers);
 
   void park(std::vector<ParkedHit> hits);
+  // Call it after each plan, which may have given a page a server.
+  void review();
   // Fetches a page into the cache for a peer whose proxy this worker is. `done` is called once,
   // when the page is there or has failed, and at once if too many wait already. Then call
   // `ask_more`.
@@ -103,8 +105,9 @@ class PageFetcher {
   const JobLoader& loader_;
   PageCache& cache_;
   Handlers handlers_;
-  std::map<PageName, Wanted> wanted_;  // Each is in `unasked_`, in `queues_` or in a call.
+  std::map<PageName, Wanted> wanted_;  // Each is in one of the next three, or in a call.
   std::deque<PageName> unasked_;       // The pages whose source has not been chosen yet.
+  std::vector<PageName> stranded_;     // Those of held jobs that have no server for now.
   PageQueues queues_;
   std::list<Asked> asked_;  // The calls that are out, the oldest first.
   std::deque<ParkedHit> ready_;

@@ -421,7 +421,8 @@ void Home::check_deadlines() {
 }
 
 bool Home::was_silent_at(const Task& task, Instant time) const {
-  if (task.attempt.credit_out() == 0 || task.deferred_runs > 0) return false;
+  if (task.attempt.credit_out() == 0 || task.deferred_runs > 0 || loader_.is_held(task.ticket.job))
+    return false;
   const Duration patience = task.ticket.attempt < first_unsuspected_
                                 ? backed_off(kPatienceAfterALoss, task.timeouts)
                                 : kPatience * (1 << min(task.timeouts, 20U));

@@ -37,7 +37,8 @@ void TileScheduler::review() {
       if (slot.is_done || slot.thief == kNoWorker) continue;
       if (context_.cluster.address_of(slot.thief) == nullptr) {
         slot.thief = kNoWorker;
-      } else if (context_.runtime.now() - slot.seen_at >= kTimeToCheckOnAThief) {
+      } else if (context_.runtime.now() - slot.seen_at >= kTimeToCheckOnAThief &&
+                 !loader_.is_held(job_number(from.job))) {
         check_on(slot.thief);
       }
     }
@@ -173,8 +174,9 @@ const NextUnits::Next* TileScheduler::next_unit(JobId job) const {
 
 void TileScheduler::describe(JobId job, pb::JobReport& report) const {
   const auto is_its_own = [&](const auto& entry) { return entry.first.job == job; };
-  const bool is_ready = loader_.ready_by_id(job) != nullptr;
-  report.set_opens_units(is_ready || std::ranges::any_of(shelf_, is_its_own));
+  const bool is_ready = loader_.ready_by_id(job) != nullptr && !loader_.is_held(job_number(job));
+  report.set_opens_units(is_ready || std::ranges::any_of(units_, is_its_own) ||
+                         std::ranges::any_of(shelf_, is_its_own));
   if (!is_ready || !patches_.contains(job)) return;
   const TileStore& store = keeper_.store();
   for (const uint32_t tile : patches_.at(job).yielding) {
@@ -332,7 +334,7 @@ uint64_t TileScheduler::paths_in_a_piece(JobId job) const {
 
 bool TileScheduler::has_room_for(JobId job) const {
   const LoadedJob* loaded = loader_.ready_by_id(job);
-  if (loaded == nullptr || !keeper_.has_room()) return false;
+  if (loaded == nullptr || loader_.is_held(job_number(job)) || !keeper_.has_room()) return false;
   PoolUse count{0, units_.size()};
   PoolUse bytes;
   for (const auto& [from, unit] : units_) {

@@ -55,7 +55,10 @@ RayPlane::RayPlane(const WorkerContext& context, JobStats& stats, JobLoader& loa
       meter_(context.options.threads),
       congestion_(context, stats, router, inbox_, meter_,
                   [this](const Run& run) { home_.receive(run); }) {
-  lifetime_.every(context.runtime, 2s, [this] { drop_strays(); });
+  lifetime_.every(context.runtime, 2s, [this] {
+    drop_strays();
+    tracers_.review();
+  });
 }
 
 void RayPlane::receive(const Run& run) {
@@ -70,6 +73,9 @@ void RayPlane::receive(const Run& run) {
 
 void RayPlane::review() {
   tracers_.review();
+  pages_.review();
+  if (context_.cluster.is_tracing() && !was_tracing_) drop_strays();
+  was_tracing_ = context_.cluster.is_tracing();
   std::erase_if(losses_, [&](const auto& entry) { return !loader_.is_planned(entry.first); });
   congestion_.forget_jobs_if([&](uint32_t job) { return !loader_.is_planned(job); });
   wake();
@@ -160,6 +166,7 @@ std::vector<uint32_t> RayPlane::jobs_that_may_park() {
 }
 
 bool RayPlane::start_turn() {
+  if (!context_.cluster.is_tracing()) return false;
   const std::vector<uint32_t> jobs = jobs_that_may_park();
   const auto has_pieces = [&](const LoadedJob& job) { return home_.has_first_pass_work(job.id); };
   if (!jobs.empty()) home_.feed(paths_in_a_turn(), previews_first(loader_, jobs, has_pieces));
@@ -315,9 +322,11 @@ void RayPlane::for_each_held(const RollCallAnswers::Visit& visit) const {
 }
 
 // Drops the rays of jobs that this worker will not trace. Rays can arrive before their job's plan,
-// so they are dropped only at the second look.
+// so they are dropped only at the second look. While nothing is traced they stay, since other
+// workers may be holding their job.
 void RayPlane::drop_strays() {
-  const std::set<uint32_t> suspects = std::exchange(stray_jobs_, {});
+  std::set<uint32_t> suspects = std::exchange(stray_jobs_, {});
+  if (!context_.cluster.is_tracing()) suspects.clear();
   std::set<Ticket> dropped;
   inbox_.drop_if([&](const Ticket& ticket) {
     if (!suspects.contains(ticket.job) || loader_.has_room_for(ticket.job)) return false;

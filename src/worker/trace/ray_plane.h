@@ -90,6 +90,7 @@ class RayPlane {
   Instant last_preview_turn_;
   std::set<uint32_t> stray_jobs_;    // Jobs that had rays here but no plan at the last look.
   std::map<uint32_t, Loss> losses_;  // The last of each job.
+  bool was_tracing_ = false;         // At the last review.
   Lifetime lifetime_;
 };
 

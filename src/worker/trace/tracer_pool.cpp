@@ -41,7 +41,9 @@ void TracerPool::end_turn(const std::shared_ptr<Tracer>& tracer) {
 void TracerPool::review() {
   std::erase_if(spares_, [&](const Entry& entry) { return !is_wanted(*entry.tracer); });
   for (const Entry& entry : busy_) {
-    if (!is_wanted(*entry.tracer)) entry.tracer->meter().stop();
+    CastMeter& meter = entry.tracer->meter();
+    const bool is_held = loader_.is_held(entry.tracer->job());
+    if (!is_wanted(*entry.tracer) || (is_held && meter.steps() >= kCostlySteps)) meter.stop();
   }
 }
 

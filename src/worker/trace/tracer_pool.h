@@ -17,7 +17,8 @@ class TracerPool {
   bool has_room_for_a_turn() const { return bytes_of(busy_) < context_.budget.tracers; }
   std::shared_ptr<Tracer> begin_turn(const LoadedJob& job);
   void end_turn(const std::shared_ptr<Tracer>& tracer);
-  // Stops the turns of jobs that are no longer traced, and frees their spares.
+  // Stops the turns of jobs that are no longer ready, and frees their spares. A job that is held
+  // may finish its turns, unless they grow costly. So call it from time to time.
   void review();
   // Reports a turn of the job that is taking far too long, if there is one.
   void describe(uint32_t job, pb::JobReport& report) const;
