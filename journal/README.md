@@ -38,6 +38,7 @@ the commits that it cites.
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
 | [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
 | [transport](transport.md) | When does a message leave, and by which link? | By one flush policy, over a relay grid 24 wide. | 1.5 M messages a frame on 400 workers, down from 2.5 M |
+| [trunks](trunks.md) | What does a new production view wait for? | For the machines' ports, so all that goes between two machines now takes one link. | A simulated new view of `tavern` takes 4.3 s, down from 6.1, with eight workers on a machine |
 | [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
 
 ## Balance

@@ -74,19 +74,19 @@ BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
   if (parcel.link == kNoWorker) {
     // Growing a buffer from nothing, a ray at a time, would allocate a dozen times.
     parcel.runs.reserve(min<size_t>(parcel.last_size, options_.memory / parcels_.size()));
-    parcel.link = first_hop(to);
+    parcel.link = next_hop(relays_.for_own, to);
     links_[parcel.link].parcels.push_back(to);
   }
   return parcel;
 }
 
-WorkerNumber BatchRouter::first_hop(WorkerNumber to) const {
-  if (to >= first_hops_.size()) return to;
+WorkerNumber BatchRouter::next_hop(const std::vector<FirstHops>& hops, WorkerNumber to) const {
+  if (to >= hops.size()) return to;
   const auto round_trip_of = [this](WorkerNumber peer) {
     const auto link = links_.find(peer);
     return link != links_.end() ? link->second.round_trip : round_trip_;
   };
-  const auto [usual, other] = first_hops_[to];
+  const auto [usual, other] = hops[to];
   const double congestion = congestion_of(round_trip_of(usual), round_trip_of(other));
   return keeps_its_relay(to, congestion) ? usual : other;
 }
@@ -169,30 +169,24 @@ void BatchRouter::take(const Run& run) {
 bool BatchRouter::is_stalled(WorkerNumber to) const {
   const Transport& transport = endpoint_.transport();
   if (transport.backlog() <= 2 * options_.memory) return false;
-  return std::ranges::any_of(std::array{to, first_hop(to)}, [&](WorkerNumber peer) {
-    const Address* address = cluster_.address_of(peer);
-    return address != nullptr && transport.backlog(*address) > kFullBatchBytes;
-  });
+  return std::ranges::any_of(
+      std::array{next_hop(relays_.for_others, to), next_hop(relays_.for_own, to)},
+      [&](WorkerNumber peer) {
+        const Address* address = cluster_.address_of(peer);
+        return address != nullptr && transport.backlog(*address) > kFullBatchBytes;
+      });
 }
 
 // A relay has no backpressure on its senders, so it drops parcels for a link that has stalled.
 void BatchRouter::relay(WorkerNumber to, ByteView parcel, bool is_urgent) {
   if (is_stalled(to)) return report_loss();
-  append(links_[to].relayed, parcel);
-  note_added(to, parcel.size(), is_urgent);
+  const WorkerNumber next = next_hop(relays_.for_others, to);
+  append(links_[next].relayed, parcel);
+  note_added(next, parcel.size(), is_urgent);
 }
 
 void BatchRouter::on_live_workers_change() {
-  first_hops_.clear();
-  for (const auto& [number, peer] : cluster_.live_workers) {
-    while (first_hops_.size() <= number) {
-      const auto to = static_cast<WorkerNumber>(first_hops_.size());
-      first_hops_.push_back(next_on_grid(cluster_, options_.grid_columns, to));
-    }
-  }
-  neighbours_ = std::ranges::count_if(cluster_.live_workers, [&](const auto& peer) {
-    return peer.first != cluster_.number && first_hops_[peer.first].front() == peer.first;
-  });
+  relays_ = Relays(cluster_, options_.grid_columns, options_.machine_of);
   if (owes_a_stranger_) report_loss();
   owes_a_stranger_ = false;
 }
@@ -305,7 +299,8 @@ Instant BatchRouter::due(const Link& link) const {
   const Instant usual = link.last_sent + std::max(own, link.asked);
   if (!link.is_urgent) return usual;
   // The receiver may be hearing from all its neighbours, however few links this worker uses.
-  const FlushPolicy policy{.links = max(links_.size(), neighbours_), .round_trip = round_trip_};
+  const FlushPolicy policy{.links = max(links_.size(), relays_.neighbours),
+                           .round_trip = round_trip_};
   return std::min(usual, link.last_urgent + policy.urgent_spacing());
 }
 
