@@ -80,8 +80,10 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
     add_manifest(farm, job, parts, image_);
   add_allowed_attribute(job.allowed(), image_);
   image_.attributes.insert(outputs.attributes.begin(), outputs.attributes.end());
+  if (outputs.form) image_.exr = *outputs.form;
   if (outputs.keeps_image) image_.allocate();
-  if (!outputs.final_exr.empty()) exr_.emplace(outputs.final_exr, image_, kTileSide);
+  if (!outputs.final_exr.empty())
+    exr_.emplace(outputs.final_exr, image_, kTileSide, outputs.is_preview);
 }
 
 void ImageAssembler::check_is_its_job(const pb::JobInfo& job) const {
@@ -193,7 +195,7 @@ void ImageAssembler::take(const pb::TilePixels& pixels, std::span<const uint32_t
     return;
   }
   const ByteView data = bytes_of(pixels.data());
-  if (exr_ && pixels.samples() == shot_.samples) exr_->add(tile, data);
+  if (exr_ && (outputs_.is_preview || pixels.samples() == shot_.samples)) exr_->add(tile, data);
   if (on_final_tile && pixels.samples() == shot_.samples) on_final_tile(tile, data);
   if (outputs_.keeps_image) decompress_exr_tile(data, tiles_.rect(tile), image_);
   if (pixels.samples() == shot_.samples) check_darkness(tile, data);

@@ -3,8 +3,8 @@
 #include "base/error.h"
 #include "client/farm_client.h"
 #include "client/viewer.h"
+#include "render/image/arriving_exr.h"
 #include "render/image/darkness_check.h"
-#include "render/image/exr_tiles.h"
 
 namespace ferry {
 
@@ -19,6 +19,9 @@ class ImageAssembler {
     Viewer* viewer = nullptr;  // It is shown each tile, and needs the image to be kept.
     bool has_manifest = true;  // A Cryptomatte's, which takes a download of the scene's index.
     decltype(Image::attributes) attributes;  // For its header, besides the usual ones.
+    std::optional<ExrSettings> form;         // In place of the shot's.
+    // The file takes tiles of any count, and so only one `fetch` may be made.
+    bool is_preview = false;
   };
 
   // `job` is the answer about that one job. The image starts black, with no samples.
@@ -32,7 +35,7 @@ class ImageAssembler {
   void refresh_viewer(const pb::JobInfo& job);
   // Throws Failure if that is another job.
   void check_is_its_job(const pb::JobInfo& job) const;
-  // Makes `final_exr` appear. Every tile must be final.
+  // Makes `final_exr` appear. Every tile must be final, unless it is a preview.
   void commit_exr() { exr_->commit(); }
 
   const Shot& shot() const { return shot_; }
@@ -60,7 +63,7 @@ class ImageAssembler {
   const TileGrid tiles_;
   Image image_;
   DarknessCheck darkness_{shot_};
-  std::optional<TiledExrWriter> exr_;
+  std::optional<ArrivingExr> exr_;
   std::vector<uint32_t> samples_;  // Of each tile that has been taken.
   FarmClient::Clock::time_point next_refresh_;
   bool has_shown_pilot_ = false;

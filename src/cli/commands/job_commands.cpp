@@ -9,6 +9,7 @@
 #include "cli/output/job_json.h"
 #include "client/jobs.h"
 #include "protocol/api/farm_report.h"
+#include "render/image/image_output.h"
 
 // The commands that look at jobs, and at the farm, after a submit.
 namespace ferry {
@@ -34,11 +35,20 @@ void preview(const JobOptions& options, const std::string& output,
   if (is_pilot) job = look_up_job(farm, job.pilot());
   if (wants_pilot && job.least_samples() == 0)
     throw RefusedForNow("job {} has no pilot picture yet", options.job);
-  ImageAssembler assembler(farm, job, {});
+  const bool streams = is_exr_name(output) && !finishing.denoises() && !finishing.converts();
+  ImageAssembler assembler(farm, job,
+                           {.final_exr = streams ? output : "",
+                            .keeps_image = !streams,
+                            .form = finishing.form_for(fetchable(job)),
+                            .is_preview = true});
   if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
   }
-  finishing.write(assembler.image(), assembler.shot(), output);
+  if (streams) {
+    assembler.commit_exr();
+  } else {
+    finishing.write(assembler.image(), assembler.shot(), output);
+  }
   if (is_pilot) {
     const PixelRect window = assembler.shot().window();
     return print_note("Wrote {}: the pilot picture, {}x{} at {} spp.\n", output, window.width(),

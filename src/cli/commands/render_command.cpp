@@ -132,6 +132,8 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   ChosenShot chosen = options.shot.choose(outline.shots, number, options.import,
                                           reading_of(options.scene, options.frames));
   options.finishing.request_layers(chosen.shot);
+  note_origin(chosen.shot, options.scene, time_of(options.import, number),
+              options.shot.import_options(options.import, number).shutter);
   outline.check(chosen.shot, chosen.name);
   const OutputFrame time = time_of(options.import, number);
   const std::string output = numbered(options.output, time);

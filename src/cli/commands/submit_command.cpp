@@ -87,6 +87,8 @@ SequenceSender::Frame request_for(const SceneOutline& scene, FrameNumber frame,
   ChosenShot chosen = options.shot.choose(scene.shots, frame, options.import,
                                           reading_of(options.scene, options.frames));
   options.order.finishing().request_layers(chosen.shot);
+  note_origin(chosen.shot, options.scene, time_of(options.import, frame),
+              options.shot.import_options(options.import, frame).shutter);
   scene.check(chosen.shot, chosen.name);
   pb::SubmitRequest request = options.order.request(frame);
   request.set_scene(scene.id);

@@ -119,6 +119,8 @@ std::vector<Image> crops_to_check(FarmClient& farm, const pb::JobInfo& job, cons
     throw Failure("{}: its data window is not that of job {}", path, job.job());
   if (file && file->attributes.contains(kOcioSpaceAttribute))
     throw BadInput("{}: was converted by --ocio-space, so it no longer has the farm's bits", path);
+  if (file && file->exr.is_lossy())
+    throw BadInput("{}: was compressed with loss, so it no longer has the farm's bits", path);
   if (file && file->remove_layer(kDenoisedLayer))
     fmt::print("The layer `{}` is an estimate, and is not checked.\n", kDenoisedLayer);
   std::vector<Image> images(crops.size());

@@ -1,13 +1,17 @@
 #include "cli/options/finishing_options.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include "base/error.h"
 #include "base/system/file.h"
 #include "base/system/installation.h"
 #include "base/system/notes.h"
+#include "base/utf8.h"
+#include "cli/options/options.h"
 #include "client/finishing/denoiser.h"
 #include "render/image/image_output.h"
+#include "shading/shot/shot_fields.h"
+#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -42,6 +46,25 @@ void FinishingOptions::add_to(CLI::App& command) {
   add_view_options_to(command);
   add_name(command, "--ocio-space", ocio_.space,
            "Convert an EXR's colours to this space of the config");
+  const auto add_parts = [&](const char* option, bool has_parts, const char* meaning) {
+    command
+        .add_flag_callback(
+            option, [this, has_parts] { has_parts_ = has_parts; }, meaning)
+        ->group(kGroup);
+  };
+  add_parts("--exr-parts", true,
+            "Give each layer a part of its own, so that a compositor reads only what it uses");
+  add_parts("--no-exr-parts", false, "Write one part, whatever the shot says");
+  const shot_fields::Names names = shot_fields::names_of(ExrCompression{});
+  const auto compress = [this, names](const std::string& text) {
+    const auto found = std::ranges::find(names, text);
+    if (found == names.end()) throw BadInput("'{}' is not one of {}", text, fmt::join(names, ", "));
+    compression_ = static_cast<ExrCompression>(found - names.begin());
+  };
+  add_parsed_option(command, "--exr-compression", compress,
+                    fmt::format("One of {}. The last two are lossy", fmt::join(names, ", ")))
+      ->type_name("NAME")
+      ->group(kGroup);
 }
 
 void FinishingOptions::add_view_options_to(CLI::App& command) {
@@ -55,9 +78,31 @@ void FinishingOptions::add_view_options_to(CLI::App& command) {
 }
 
 void FinishingOptions::request_layers(Shot& shot) const {
-  if (!denoise_) return;
-  shot.aovs.albedo = true;
-  shot.aovs.normal = true;
+  if (denoise_) shot.aovs.albedo = shot.aovs.normal = true;
+  shape(shot);
+}
+
+ExrSettings FinishingOptions::form_for(const pb::JobInfo& job) const {
+  Shot shot = parse_recorded_shot(job.bare_shot(), fmt::format("the shot of job {}", job.job()));
+  shape(shot);
+  return shot.exr;
+}
+
+void FinishingOptions::shape(Shot& shot) const {
+  const ExrSettings before = shot.exr;
+  shot.exr.parts = has_parts_.value_or(shot.exr.parts);
+  shot.exr.compression = compression_.value_or(shot.exr.compression);
+  if (shot.exr != before || shot.exr.is_lossy()) check_layers(shot, "the shot");
+  if (denoise_) DenoisePlan::of(shot, denoising_);
+}
+
+void note_origin(Shot& shot, const std::filesystem::path& scene, std::optional<double> frame,
+                 std::optional<double> shutter) {
+  std::error_code unknown;
+  if (std::filesystem::is_regular_file(scene, unknown))
+    shot.exr.source = as_plain_text(scene.filename().string());
+  if (frame) shot.exr.frame = frame;
+  if (shutter) shot.exr.shutter = shutter;
 }
 
 void FinishingOptions::check(const std::string& path, std::optional<ColorSpace> space) const {
@@ -105,6 +150,8 @@ std::optional<OcioTransform> FinishingOptions::transform_for(const std::string& 
       throw BadInput("--ocio-display and --ocio-view are for a PNG; an EXR takes --ocio-space");
     if (ocio_.space.empty()) return std::nullopt;
   } else {
+    if (has_parts_ || compression_)
+      throw BadInput("--exr-parts and --exr-compression are for an EXR, and {} is not one", path);
     if (!ocio_.space.empty())
       throw BadInput("--ocio-space is for an EXR; a PNG takes --ocio-display and --ocio-view");
     if (!names_a_view && ocio_.config.empty()) return std::nullopt;

@@ -4,12 +4,13 @@
 #include <optional>
 
 #include "client/finishing/ocio_transform.h"
+#include "protocol/api_info.pb.h"
 #include "protocol/denoise.pb.h"
 
 namespace ferry {
 
-// What is done to an image between the render and the file: --denoise, and the options of
-// OpenColorIO. Their results are outside the promise of equal bits.
+// What is done to an image between the render and the file: --denoise, the options of
+// OpenColorIO, and the form of an EXR. The first two are outside the promise of equal bits.
 class FinishingOptions {
  public:
   // This must outlive the parse.
@@ -19,8 +20,11 @@ class FinishingOptions {
   // Nothing if no view was asked for.
   std::optional<OcioTransform> view() const { return transform_for("picture.png"); }
 
-  // Adds the layers that the finishing needs to those that the shot asks for.
+  // Adds the layers that the finishing needs to those that the shot asks for, and gives it the form
+  // of its file. Throws BadInput if the shot's image cannot be finished as asked.
   void request_layers(Shot& shot) const;
+  // The form of the file of a job that has this shot already. Throws as that does.
+  ExrSettings form_for(const pb::JobInfo& job) const;
   // Throws now what would otherwise be found only after the render.
   void check(const std::string& path, std::optional<ColorSpace> space = {}) const;
   // The same, but for the denoiser, which a farm's workers may have instead.
@@ -37,6 +41,7 @@ class FinishingOptions {
   uint64_t least_bytes(const PixelRect& window) const;
 
  private:
+  void shape(Shot& shot) const;
   // Nothing if no transform was asked for.
   std::optional<OcioTransform> transform_for(const std::string& path) const;
 
@@ -52,6 +57,12 @@ class FinishingOptions {
   // are off, even if OCIO is set, so that a plain PNG needs no optional wheel. Give them to judge a
   // frame through a show's view, or to deliver it in another space. See journal/colour-spaces.md.
   OcioChoice ocio_;
+  std::optional<bool> has_parts_;  // These two take the place of the shot's.
+  std::optional<ExrCompression> compression_;
 };
+
+// Has the header say which frame of which file the shot shows. `scene` is as the user named it.
+void note_origin(Shot& shot, const std::filesystem::path& scene, std::optional<double> frame,
+                 std::optional<double> shutter);
 
 }  // namespace ferry

@@ -98,6 +98,7 @@ void Delivery::check_denoiser(FarmClient& farm) const {
 
 void Delivery::check_suits(const pb::JobInfo& job) const {
   if (!output_.empty() || !stats_.empty() || display_.viewer() != nullptr) check_has_an_image(job);
+  if (!output_.empty() && !job.bare_shot().empty()) finishing_.form_for(job);
   if (job.has_sequence() && finishing_.denoises() && !job.sequence().denoise())
     throw BadInput("--denoise: sequence {} was submitted without it", job.job());
 }
@@ -131,10 +132,11 @@ void Delivery::start_assembler(FarmClient& farm, const pb::JobInfo& job, bool is
       is_exr_name(output_) && !finishing_.converts() && (is_for_workers || !denoises());
   const bool streams = arrival.streams_exr && !is_for_workers;
   const bool keeps_image = viewer != nullptr || (!streams && !is_for_workers);
-  arrival.assembler.emplace(
-      farm, job,
-      ImageAssembler::Outputs{
-          .final_exr = streams ? output_ : "", .keeps_image = keeps_image, .viewer = viewer});
+  arrival.assembler.emplace(farm, job,
+                            ImageAssembler::Outputs{.final_exr = streams ? output_ : "",
+                                                    .keeps_image = keeps_image,
+                                                    .viewer = viewer,
+                                                    .form = finishing_.form_for(fetchable(job))});
   if (viewer == nullptr) return;
   viewer->begin(output_.empty() ? fmt::format("job {}", job.job()) : output_,
                 arrival.assembler->image());

@@ -1,8 +1,7 @@
 #pragma once
 
 #include "protocol/denoise_blocks.h"
-#include "render/image/exr_tiles.h"
-#include "render/image/tile_spool.h"
+#include "render/image/arriving_exr.h"
 
 namespace ferry {
 
@@ -36,7 +35,7 @@ class DenoisedImage {
   Image plain_;  // It has no pixels or attributes.
   Image image_;
   TileSpool spool_;
-  std::optional<TiledExrWriter> exr_;
+  std::optional<ArrivingExr> exr_;
   std::vector<std::atomic<uint32_t>> added_;  // For each tile.
 };
 

@@ -1,5 +1,6 @@
 #include "coordinator/sequences/reel.h"
 
+#include "base/frame_list.h"
 #include "coordinator/blobs/shot_store.h"
 #include "coordinator/jobs/job_requests.h"
 #include "protocol/outputs.h"
@@ -51,6 +52,9 @@ Shot shot_at(const std::string& json, int frame, const pb::SequenceOrder& order,
         "frame's scene, or a shot with keys");
   }
   if (order.denoise()) shot.aovs.albedo = shot.aovs.normal = true;
+  check_layers(shot, source);
+  if (const std::optional<double> shutter = text.shutter_at(frame)) shot.exr.shutter = shutter;
+  shot.exr.frame.reset();  // Its job is given that, so that the edits stay short.
   check_names(shot, index.names());
   const uint64_t bytes = bytes_to_finish(shot, denoising_of(order));
   if (!is_exr_name(order.write()) && bytes > kMostBytesToFinish) {
@@ -134,6 +138,7 @@ JobWithShot job_of_frame(const pb::SequenceRecord& sequence, const pb::ReelRecor
     throw BadInput("its record is malformed");
   Shot shot = parse_shot(edited(text_of(first_shot), edits.edits(index)), "its shot");
   if (sequence.refines() != 0) shot.samples = max(shot.samples, sequence.samples());
+  shot.exr.frame = parse_frame_list(sequence.order().frames()).at(place);
 
   pb::SubmitRequest request;
   request.set_shot(shot_to_json(shot));
@@ -145,6 +150,8 @@ JobWithShot job_of_frame(const pb::SequenceRecord& sequence, const pb::ReelRecor
   pb::JobRecord record = new_job_record(request, scene, shot);
   record.set_sequence(sequence.number());
   record.set_frame(place);
+  shot.exr.source.reset();  // A new version of a file may have another name, and the same frame.
+  record.set_recipe(BlobId::of(bytes_of(shot_to_json(shot))).hex());
   return with_shot(std::move(record), request.shot());
 }
 

@@ -219,7 +219,8 @@ void Sequence::start_again(Frame& frame) {
 Outputs::Target Sequence::target_of(uint32_t place, const pb::JobRecord& job,
                                     uint64_t kernel) const {
   const pb::SequenceOrder& order = intended_.order();
-  const std::string recipe = fmt::format("{} {} {:016x} {}{}", job.scene(), job.shot().id(), kernel,
+  const std::string& shot = job.recipe().empty() ? job.shot().id() : job.recipe();
+  const std::string recipe = fmt::format("{} {} {:016x} {}{}", job.scene(), shot, kernel,
                                          order.denoise(), order.denoising().SerializeAsString());
   return {path_of(place), BlobId::of(bytes_of(recipe)), denoising_of(order)};
 }

@@ -125,6 +125,8 @@ ImportedShot import_gltf(const std::filesystem::path& path, SceneSink& sink, War
     gltf::add_meshes(document, nodes, shot.roster);
     shot.is_dark_on_purpose |= gltf::survey_glows(document, nodes, shot.roster) && shot.has_camera;
   }
+  if (shot.is_animated && options.frame)
+    shot.shot.exr.rate = clamp(options.frames_per_second, 1e-3, 1e6);
   if (!nodes.later_keys().empty()) {
     shot.shot.source_shutter = timed.shutter;
     if (options.needs_vectors) shot.shot.shutter_range = {0, 0};

@@ -1,7 +1,7 @@
 #include "render/film/film.h"
 
+#include "render/image/frame_attributes.h"
 #include "shading/shot/light_cache_shot.h"
-#include "shading/shot/shot_json.h"
 
 namespace ferry {
 namespace {
@@ -26,7 +26,8 @@ Image image_header(const Shot& shot, const BlobId& scene) {
               .overscan = shot.overscan_in_use(),
               .color_space = shot.color_space,
               .has_transparent_sky = shot.transparent_sky,
-              .pixel_aspect = to_float(shot.camera.pixel_aspect)};
+              .pixel_aspect = to_float(shot.camera.pixel_aspect),
+              .exr = shot.exr};
   const FilmLayout layout(shot);
   for (const FilmLayout::Channel& channel : layout.channels()) {
     image.channels.try_emplace(channel.name);
@@ -35,12 +36,11 @@ Image image_header(const Shot& shot, const BlobId& scene) {
       image.half_channels.insert(channel.name);
   }
   image.channels.try_emplace(kSamplesChannel);
-  const CameraSettings camera = shot.camera.during(shot.shutter_range[0], shot.shutter_range[1]);
   image.attributes = {{"ferry:scene", scene.hex()},
                       {"ferry:seed", std::to_string(shot.seed)},
                       {"ferry:samples", static_cast<int>(shot.samples)},
-                      {"ferry:bounces", static_cast<int>(shot.bounces)},
-                      {"ferry:camera", camera_to_json(camera)}};
+                      {"ferry:bounces", static_cast<int>(shot.bounces)}};
+  add_frame_attributes(shot, image);
   if (const uint32_t paths = training_paths(shot); paths > 0) {
     image.attributes["ferry:light_cache"] =
         shot.light_cache == LightCacheMode::kDeep ? "deep" : "on";

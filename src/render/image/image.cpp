@@ -4,6 +4,7 @@
 
 #include "base/error.h"
 #include "render/image/half_float.h"
+#include "render/image/layer_names.h"
 
 namespace ferry {
 
@@ -68,9 +69,8 @@ void Image::keep_only(const std::set<std::string>& names) {
 }
 
 bool Image::remove_layer(std::string_view layer) {
-  const std::string prefix = std::string(layer) + '.';
-  std::erase_if(half_channels, [&](const std::string& name) { return name.starts_with(prefix); });
-  return std::erase_if(channels, [&](const auto& one) { return one.first.starts_with(prefix); }) >
+  std::erase_if(half_channels, [&](const std::string& name) { return is_in_layer(name, layer); });
+  return std::erase_if(channels, [&](const auto& one) { return is_in_layer(one.first, layer); }) >
          0;
 }
 

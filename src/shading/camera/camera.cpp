@@ -1,6 +1,7 @@
 #include "shading/camera/camera.h"
 
 #include "base/sampling/warp.h"
+#include "shading/camera/camera_matrices.h"
 
 namespace ferry {
 namespace {
@@ -9,16 +10,48 @@ constexpr double kLeastFocus = 1e-12;
 
 // The side of the frame, in heights of a pixel, that the field of view or the orthographic height
 // spans.
-double span_of(const Shot& shot) {
+double span_of(const CameraSettings& camera, uint32_t columns, uint32_t rows) {
   using enum CameraSettings::FovAxis;
-  const CameraSettings& camera = shot.camera;
-  const double width = shot.width * camera.pixel_aspect;
+  const double width = columns * camera.pixel_aspect;
   const bool horizontal =
-      camera.fov_axis == kHorizontal || (camera.fov_axis == kShorter && width < shot.height);
-  return horizontal && camera.orthographic_height == 0 ? width : shot.height;
+      camera.fov_axis == kHorizontal || (camera.fov_axis == kShorter && width < rows);
+  return horizontal && camera.orthographic_height == 0 ? width : rows;
 }
 
 }  // namespace
+
+CameraMatrices camera_matrices(const CameraSettings& camera, uint32_t width, uint32_t height) {
+  using Row = std::array<double, 4>;
+  constexpr Row kOne = {0, 0, 0, 1};
+  constexpr double kUsualNear = 0.01;  // A matrix with none would have no inverse.
+  const auto along = [&](Vec3d axis) {
+    return Row{axis.x, axis.y, axis.z, -dot(axis, camera.position)};
+  };
+  const auto mixed = [](const Row& one, double share, const Row& other, double its_share) {
+    Row sum{};
+    for (size_t i = 0; i < sum.size(); ++i) sum[i] = one[i] * share + other[i] * its_share;
+    return sum;
+  };
+  const Vec3d forward = normalize_or(camera.look_at - camera.position, {0, 0, -1});
+  const Vec3d right = normalize_or(cross(forward, camera.up), {1, 0, 0});
+  const Row x = along(camera.mirrored ? -right : right);
+  const Row y = along(cross(right, forward));
+  const Row z = along(forward);
+
+  const bool is_flat = camera.orthographic_height > 0;
+  const double extent =
+      is_flat ? camera.orthographic_height : 2 * elementary::tan(radians(camera.fov) / 2);
+  const double across = span_of(camera, width, height) / (width * camera.pixel_aspect);
+  const double down = span_of(camera, width, height) / height;
+  const Row& w = is_flat ? kOne : z;
+  const double near = camera.near_clip > 0 || is_flat ? camera.near_clip : kUsualNear;
+  const double depth_scale =
+      camera.far_clip > near ? (is_flat ? 1 : camera.far_clip) / (camera.far_clip - near) : 1;
+  return {.to_camera = {x, y, z, kOne},
+          .to_ndc = {mixed(x, across / extent, w, 0.5 - camera.shift[0] * across),
+                     mixed(y, -down / extent, w, 0.5 + camera.shift[1] * down),
+                     mixed(z, depth_scale, kOne, -near * depth_scale), w}};
+}
 
 Camera::Camera(const Shot& shot, Vec3d scene_origin, bool has_fine_rays)
     : filter_(shot.filter),
@@ -26,7 +59,7 @@ Camera::Camera(const Shot& shot, Vec3d scene_origin, bool has_fine_rays)
       scene_origin_(scene_origin),
       center_x_(shot.width / 2.0 + shot.overscan_in_use()[0]),
       center_y_(shot.height / 2.0 + shot.overscan_in_use()[1]),
-      span_(span_of(shot)),
+      span_(span_of(shot.camera, shot.width, shot.height)),
       orthographic_(shot.camera.orthographic_height > 0),
       moves_(shot.camera.motion != CameraMotion{}),
       has_fine_rays_(has_fine_rays),

@@ -107,6 +107,7 @@ Shot training_shot(Shot shot) {
   shot.crop.reset();
   shot.overscan = {};
   shot.half_floats = false;
+  shot.exr = {};
   shot.light_cache_paths = paths;
   shot.is_training = true;
   return shot;

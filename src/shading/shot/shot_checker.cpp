@@ -199,6 +199,24 @@ void check_links(const LinkSets& sets, std::string_view key, const Place& place)
   }
 }
 
+// The lossy coder takes any channel named R, G, B or Y for a colour.
+void check_form_of_exr(const Shot& shot, std::span<const PathLayer> layers, const Place& place) {
+  if (shot.exr.parts) {
+    if (std::ranges::count(layers, "rgba", &PathLayer::name) > 0)
+      place.fail("the beauty's part is named \"rgba\", so no layer may be");
+    return;
+  }
+  for (const std::string_view item : shot.aovs.items()) {
+    const bool is_data = item.starts_with("cryptomatte") || item.ends_with("normal") ||
+                         item.ends_with("position") || item.ends_with("motion");
+    if (!shot.exr.is_lossy() || !is_data || item.find('=') != item.npos) continue;
+    place.fail(
+        "that compression would spoil the layer {}; ask for parts too, so that only colours "
+        "lose anything",
+        item);
+  }
+}
+
 void check_relations(const Shot& shot, const Place& place) {
   const auto [x0, y0, x1, y1] = shot.window();
   if (!shot.crop && max(x1, y1) > kMaxResolution)
@@ -260,7 +278,8 @@ class Checker {
       if (value) check(std::array{value->x0, value->y0, value->x1, value->y1}, place, rule);
     } else if constexpr (Is<Value, std::optional<float>> || Is<Value, std::optional<double>> ||
                          Is<Value, std::optional<uint32_t>> || Is<Value, std::optional<Rgb>> ||
-                         Is<Value, std::optional<ObjectPatterns>>) {
+                         Is<Value, std::optional<ObjectPatterns>> ||
+                         Is<Value, std::optional<std::string>>) {
       if (value) check(*value, place, rule);
     } else if constexpr (Is<Value, std::string>) {
       if (value.size() > kMaxShotText) place.fail("may be at most {} bytes long", kMaxShotText);
@@ -270,7 +289,8 @@ class Checker {
                          Is<Value, CameraKey> || Is<Value, PixelFilter> || Is<Value, FogSettings> ||
                          Is<Value, Light> || Is<Value, EmitterSetting> || Is<Value, GroupSetting> ||
                          Is<Value, ObjectSetting> || Is<Value, MaterialOverride> ||
-                         Is<Value, LightKey> || Is<Value, LightBlocker> || Is<Value, IdleLight>) {
+                         Is<Value, LightKey> || Is<Value, LightBlocker> || Is<Value, IdleLight> ||
+                         Is<Value, ExrSettings>) {
       check_record(value, place);
     }
   }
@@ -301,6 +321,7 @@ void check_layers(const Shot& shot, const std::string& source) {
     (place / "lights").fail("there may be at most {} groups beside the default", most - 1);
   (place / "aovs").blame([&] { return PathAutomaton(path_layers_of(shot.aovs, groups.names())); });
   (place / "aovs").blame([&] { check_layers_for_light_cache(shot); });
+  check_form_of_exr(shot, path_layers_of(shot.aovs, groups.names()), place / "exr");
 }
 
 }  // namespace ferry

@@ -11,6 +11,9 @@
 // to it too.
 namespace ferry::shot_fields {
 
+inline constexpr double kLeastFrameRate = 1e-3;
+inline constexpr double kMostFrameRate = 1e6;
+
 inline Names names_of(ColorSpace) {
   static constexpr std::string_view kNames[] = {"rec709", "acescg"};
   return kNames;
@@ -18,6 +21,12 @@ inline Names names_of(ColorSpace) {
 
 inline Names names_of(LightCacheMode) {
   static constexpr std::string_view kNames[] = {"off", "on", "deep"};
+  return kNames;
+}
+
+inline Names names_of(ExrCompression) {
+  static constexpr std::string_view kNames[] = {"auto", "none", "rle",  "zips",
+                                                "zip",  "piz",  "dwaa", "dwab"};
   return kNames;
 }
 
@@ -33,6 +42,15 @@ void describe(Is<FogSettings> auto& fog, auto& field) {
   field("height", fog.height, {});
   field("falloff", fog.falloff, {0});
   field("up", fog.up, {});
+}
+
+void describe(Is<ExrSettings> auto& exr, auto& field) {
+  unless_usual(field, "parts", exr.parts, false);
+  unless_usual(field, "compression", exr.compression, ExrCompression::kFastest);
+  field("frame", exr.frame, {});
+  field("rate", exr.rate, {kLeastFrameRate, kMostFrameRate});
+  field("shutter", exr.shutter, kShare);
+  field("source", exr.source, {});
 }
 
 void describe(Is<Shot> auto& shot, auto& field) {
@@ -59,6 +77,7 @@ void describe(Is<Shot> auto& shot, auto& field) {
   unless_off(field, "planar_depth", shot.planar_depth, {});
   field("transparent_sky", shot.transparent_sky, {});
   field("half_floats", shot.half_floats, {});
+  unless_usual(field, "exr", shot.exr, {});
   field("color_space", shot.color_space, {});
   field("convert_colors", shot.convert_colors, {});
   field("filter", shot.filter, {});

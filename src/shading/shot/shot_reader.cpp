@@ -138,6 +138,7 @@ void read(const Json& json, const Place& place, CameraKey& key);
 void read(const Json& json, const Place& place, CameraMotion& motion);
 void read(const Json& json, const Place& place, CameraSettings& camera);
 void read(const Json& json, const Place& place, PixelFilter& filter);
+void read(const Json& json, const Place& place, ExrSettings& exr);
 void read(const Json& json, const Place& place, FogSettings& fog);
 void read(const Json& json, const Place& place, LightKey& key);
 void read(const Json& json, const Place& place, LightBlocker& blocker);
@@ -219,6 +220,8 @@ void read(const Json& json, const Place& place, CameraSettings& camera) {
 void read(const Json& json, const Place& place, LightKey& key) { read_record(json, place, key); }
 
 void read(const Json& json, const Place& place, FogSettings& fog) { read_record(json, place, fog); }
+
+void read(const Json& json, const Place& place, ExrSettings& exr) { read_record(json, place, exr); }
 
 void read(const Json& json, const Place& place, PixelFilter& filter) {
   read_record(json, place, filter);

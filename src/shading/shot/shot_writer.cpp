@@ -75,6 +75,10 @@ class Writer {
     write_object([&] { shot_fields::describe(fog, *this); });
   }
 
+  void write(const ExrSettings& exr) {
+    write_object([&] { shot_fields::describe(exr, *this); });
+  }
+
   void write(const CameraMotion& motion) {
     write_object([&] { shot_fields::describe(motion, *this); });
   }

@@ -9,8 +9,8 @@ namespace {
 
 // No cast reads these, or anything that is made from them. Lights are looked at one by one, below.
 constexpr std::string_view kOfNoAccount[] = {
-    "lights",       "emitters",        "groups",      "spp",        "clamp",
-    "planar_depth", "transparent_sky", "half_floats", "idle_lights"};
+    "lights",       "emitters",        "groups",      "spp",         "clamp",
+    "planar_depth", "transparent_sky", "half_floats", "idle_lights", "exr"};
 
 // The shot's lights are no part of the scene: shading meets them once a cast is over. What is left
 // is `shadowed_by`, whose lists the rays name by their numbers.

@@ -34,9 +34,11 @@ TEST(ProbeShots, EveryKeyOfAShotChangesTheProbeIfItIsLeftOut) {
   std::set<std::string> unseen;
   // The first two are only for people, and the others only for reading a shot file, or for empty
   // layers.
-  std::set<std::string> seen = {"lights.name",    "lacks_motion",   "lights.id",
-                                "source_choices", "source_shutter", "source_shutter_open",
-                                "idle_lights",    "up_axis",        "lights.mesh.keeps_intensity"};
+  std::set<std::string> seen = {"lights.name",    "lacks_motion",    "lights.id",
+                                "source_choices", "source_shutter",  "source_shutter_open",
+                                "idle_lights",    "up_axis",         "lights.mesh.keeps_intensity",
+                                "exr.parts",      "exr.compression", "exr.frame",
+                                "exr.rate",       "exr.shutter",     "exr.source"};
   for (const Shot& usual : shots) {
     check_shot(usual, "the probe");
     for (const Light& light : usual.lights) kinds.insert(kind_of(light));

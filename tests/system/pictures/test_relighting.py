@@ -36,6 +36,7 @@ class Editor:
             "source_shutter": one_of(0.5, 1),
             "source_shutter_open": one_of(0, -0.25),
             "source_choices": one_of([], ["camera=/other"]),
+            "exr": one_of({"frame": 1}, {"frame": 2, "parts": False}),
             "idle_lights": one_of([], [{"group": "idle"}]),
             "fog_is_an_object": one_of(False, True),
             "lacks_motion": one_of(False, True),

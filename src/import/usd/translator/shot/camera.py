@@ -141,6 +141,8 @@ class Framing:
         keys: View = {"source_shutter": shutter.closes - shutter.opens, "source_shutter_open": shutter.opens}
         if shutter.drifts:
             keys["shutter_range"] = [0, 0]
+        if 1e-3 <= (rate := self._context.stage.usd.GetTimeCodesPerSecond()) <= 1e6:
+            keys["exr"] = {"rate": rate}
         return keys
 
     def _own_shutter(self) -> tuple[float, float]:
