@@ -172,6 +172,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Lamps in Blender's USD in centimetres were 10,000 times too dim](blender-lamps-in-centimetres.md)
 - [Ferry reversed the rotations that Blender exports correctly](blender-rotation-overcorrected.md)
 - [`motion:blurScale` was lost within a moving instance](blur-scale-lost-in-an-instance.md)
+- [A material that was borrowed from an instance lost its refusal](borrowed-material-loses-its-refusal.md)
 - [A bounce could step through a surface that crosses its own](bounce-steps-through-a-crossing.md)
 - [A bounce could step through a sharp fold of a closed mesh](bounce-steps-through-sharp-fold.md)
 - [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md)

@@ -45,6 +45,15 @@ class Sharing(UsdTest):
         self.assertEqual((shared.stdout, shared.stderr), (alone.stdout, alone.stderr))
         self.assertIn("/house0/lamp/trim", shared.stderr)
 
+    def test_a_material_that_is_borrowed_from_an_instance_is_refused_whoever_has_read_the_instance(self):
+        self.layer("chair.usda", prim("Xform", "chair", material("toon", "arnold:toon"), square("seat", 0, 0, bound("../toon"))))
+        chair = prim("Xform", "chair", metadata="instanceable = true\nreferences = @./chair.usda@</chair>")
+        self.layer("room.usda", prim("Xform", "room", chair, square("stool", 1, 0, bound("../chair/toon"))))
+        stage = self.stage(*(prim("Xform", f"room{i}", at(2 * i, 0), metadata="payload = @./room.usda@</room>") for i in range(12)))
+        arguments = "info", stage, "--json", "--allow", "all"
+        shared, alone = self.ferry(*arguments), self.ferry(*arguments, preexec_fn=on_one_core)
+        self.assertEqual((shared.stdout, shared.stderr), (alone.stdout, alone.stderr))
+
     def test_an_error_in_a_late_stretch_names_its_prim(self):
         stage = self.street(square("torn").replace("[0, 1, 2, 3]", "[0, 1, 2, 9]"))
         self.assert_fails(("info", stage, "--allow", "nurbs"), "/last/torn", "index 9")

@@ -63,6 +63,9 @@ class SceneWriter(ItemWriter):
         for item in self._items_of(prim, scope):
             self._write(item, self.world)
 
+    def forget_fickle_looks(self) -> None:
+        self._looks.forget_the_fickle()
+
     def _items_of(self, prim, scope):
         """Writes the materials and prototypes that a prim needs, and returns what it adds to its space."""
         with blaming(prim.GetPath()):

@@ -65,6 +65,7 @@ class Looks:
         self._binding_purposes = binding_purposes
         self._primvars_read = {}  # By each material.
         self._known: dict[object, tuple[Look, Findings]] = {}
+        self._fickle: list[object] = []  # Some keys of those.
         self._written = set()
         self._changing_lamps = set()  # The paths of materials.
 
@@ -87,6 +88,11 @@ class Looks:
         if leaves_edges(look) and leaves_edges(look := self._look_of(gprim, scope, subset, may_vary, leaves_edges=True)):
             self._context.unsupported(gprim, "textures", "an image that should be black, or one colour, beyond its edges is clamped")
         return look
+
+    def forget_the_fickle(self) -> None:
+        """The next prim that has such a look reads it again, and so meets its refusals."""
+        while self._fickle:
+            self._known.pop(self._fickle.pop(), None)
 
     def _note_lamp(self, material: UsdShade.Material | None, gprim: Usd.Prim) -> None:
         if material and not self._context.findings.has_lamp and material.GetPath() in self._changing_lamps:
@@ -141,6 +147,7 @@ class Looks:
         names = self._primvars_read[traits] = sorted({*self._primvars_read.get(traits, ()), *reader.names})
         if key := key_for(names):
             self._known[key] = look, findings
+            self._fickle += [key] * findings.is_fickle
         return look
 
     def _read(self, material, reader):

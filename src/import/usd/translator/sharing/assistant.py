@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from multiprocessing.connection import Connection
 from typing import Any
 
-from pxr import Usd
+from pxr import Usd, UsdGeom
 
 from composition.traversal import Scope
 from findings import Findings
@@ -74,6 +74,8 @@ class Assistant:
         if is_of_the_shot or stream.troubles > before:
             self._troubles_handed_back += stream.troubles - before
             turn.records, turn.handed_back = [], str(path)
+            if not prim.IsA(UsdGeom.Gprim):  # The translator may know its prototypes already, and so not read these.
+                writer.forget_fickle_looks()
             self.begin_turn()  # For what is said on the way to the next prim.
         else:
             turn.objects = plain_objects(writer.objects.items())
