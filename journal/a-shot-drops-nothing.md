@@ -13,7 +13,7 @@ An importer keeps a stage's visibility rules in its shot's `objects`, and its ti
 | Key | What it dropped | Now |
 |---|---|---|
 | `objects`, `materials` | The stage's visibility rules, the tint of USD and glTF glass, and the harbor street's cobbles | Its items come after the scene's |
-| `aovs` | The stage's render variables | It adds layers. `--aovs` still replaces them, as every option overrides, and scripts rely on getting just the layers that they list |
+| `aovs` | The stage's render variables | It adds layers. `--aovs` still replaces them, as every option overrides, and scripts rely on getting just the layers that they list. It warns if it drops any, and adds if it starts with `+` |
 | `illuminates`, `shadowed_by` in a change to a light | The stage's link, when it followed the manual's `["!fog"]` | A list that starts by taking away starts from the light's own |
 | `emitters`, `groups` | Nothing yet, since no source has any | They are laid over too, so that shots can be stacked |
 | The print of a still | The rules that its stage gained later | It has checksums of its rules, as an animation's print has |

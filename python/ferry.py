@@ -21,7 +21,7 @@ import time
 import urllib.parse
 import uuid
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 # A frozen coordinator is soon passed over, and yet a leader with a slow disk is heard in the end.
@@ -69,9 +69,10 @@ def _error_from(refusal):
 
 
 def _options(options: Mapping[str, object]) -> list[str]:
-    """The words for `ferry`: `keep_scenes=True` is --keep-scenes, and `spp=4` is --spp=4."""
-    given = {name.replace("_", "-"): value for name, value in options.items() if value is not None and value is not False}
-    return [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
+    """The words for `ferry`: `keep_scenes=True` is --keep-scenes, `spp=4` is --spp=4, and `pass_="fx"` is --pass=fx.
+    A list repeats its option."""
+    given = [(name.rstrip("_").replace("_", "-"), one) for name, value in options.items() for one in (value if isinstance(value, list) else [value])]
+    return [f"--{name}" if value is True else f"--{name}={value}" for name, value in given if value is not None and value is not False]
 
 
 class Farm:
@@ -127,9 +128,22 @@ class Farm:
     def submit_file(self, path: str | os.PathLike[str], **options: object) -> "Job":
         """Pushes and submits a folder or a file, and returns the Job once it is acknowledged. `options` are
         those of `ferry submit`. With frames="1-24" and write="sq10/beauty.####.exr" the Job is a sequence."""
+        if sum(word.startswith("--pass=") for word in _options(options)) > 1:
+            raise BadInput("several passes are several jobs, which submit_passes gives", "BAD_INPUT")
+        return self._submit_file(path, options)[0]
+
+    def submit_passes(self, path: str | os.PathLike[str], passes: Iterable[str], **options: object) -> "dict[str, Job]":
+        """As `submit_file`, for some of a stage's render passes, from one reading. It returns the Job of each.
+        `write` must have <pass> where a pass's name is to go, and shot=["lighting.json", "fog.json"] lays both files over each."""
+        names = list(passes)
+        if not names:
+            raise BadInput("name at least one pass", "BAD_INPUT")
+        return dict(zip(names, self._submit_file(path, options | {"pass_": names})))
+
+    def _submit_file(self, path: str | os.PathLike[str], options: Mapping[str, object]) -> "list[Job]":
         if "frames" in options and "write" not in options:
             raise BadInput("a sequence needs its frames, and a path to write", "BAD_INPUT")
-        return Job(self, int(self._run("submit", "--detach", *_options(options), "--", os.path.abspath(path))))
+        return [Job(self, int(line)) for line in self._run("submit", "--detach", *_options(options), "--", os.path.abspath(path)).split()]
 
     def submit(self, scene, shot=None, changes=None, frames=None, write=None, denoise=False, **order):
         """Returns the Job, once it is acknowledged.

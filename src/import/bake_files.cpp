@@ -52,9 +52,14 @@ std::string folder_name_of(const fs::path& file) {
 }
 
 // Files that have the same stem go by their folders.
-std::vector<std::string> shot_names(std::span<const fs::path> files) {
-  if (files.size() == 1) return {"default"};
+std::vector<std::string> shot_names(std::span<const fs::path> files, const ImportOptions& options) {
+  if (files.size() == 1 && options.passes.empty()) return {"default"};
   std::vector<std::string> names;
+  if (files.size() == 1) {
+    std::ranges::transform(options.passes, std::back_inserter(names), name_of_pass);
+    return names;
+  }
+  if (options.passes.size() > 1) throw BadInput("--pass: several files can have only one");
   for (const fs::path& file : files) {
     const bool is_unique = std::ranges::count(files, stem_of(file), stem_of) == 1;
     const std::string name = is_unique ? stem_of(file) : folder_name_of(file);
@@ -68,7 +73,12 @@ std::vector<std::string> shot_names(std::span<const fs::path> files) {
 
 std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink& sink,
                                      Warnings& warnings, const ImportOptions& options) {
-  if (files.size() == 1) return {find_format(files[0])->import(files[0], sink, warnings, options)};
+  if (files.size() == 1) {
+    ImportedShot first = find_format(files[0])->import(files[0], sink, warnings, options);
+    std::vector<ImportedShot> passes = std::exchange(first.later_passes, {});
+    passes.insert(passes.begin(), std::move(first));
+    return passes;
+  }
   std::vector<ImportedShot> shots;
   uint64_t first_digest = 0;
   for (const fs::path& file : files) {
@@ -99,6 +109,8 @@ void check_import_options(const fs::path& scene, const ImportOptions& options) {
   if (format == nullptr || format->import != import_usd) {
     if (!options.camera.empty()) refuse("--camera", "the file of a USD stage");
     if (!options.variants.empty()) refuse("--variant", "the file of a USD stage");
+    if (!options.passes.empty()) refuse("--pass", "the file of a USD stage");
+    if (!options.settings.empty()) refuse("--settings", "the file of a USD stage");
   }
   if ((format == nullptr || format->import != import_gltf) && !options.animation.empty())
     refuse("--animation", "a glTF file");
@@ -125,7 +137,7 @@ SourceFiles::SourceFiles(std::span<const fs::path> files, Warnings& warnings, Im
       throw BadInput("{}: Ferry can bake only a {} file", file.string(), source_endings());
     }
   }
-  shot_names_ = shot_names(files);
+  shot_names_ = shot_names(files, options_);
 }
 
 // The nearest part of its path that says more than what kind of file it is.
@@ -182,6 +194,12 @@ uint64_t SourceFiles::hash_of_shots() const {
   return hash;
 }
 
+ProductsOfShots SourceFiles::products() const {
+  ProductsOfShots all;
+  for (const ImportedShot& imported : shots_) all.push_back(imported.products);
+  return all;
+}
+
 bool SourceFiles::is_animated() const {
   return std::ranges::any_of(shots_, &ImportedShot::is_animated);
 }
@@ -204,20 +222,21 @@ void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings, bool is
   scene.allowed = warnings_.unsupported_counts();
   shots_.at(0).roster.add_to(scene);
   scene.nests_glass = shots_[0].nests_glass;
-  for (size_t i = 0; i < files_.size(); ++i) {
+  for (size_t i = 0; i < shot_names_.size(); ++i) {
+    const fs::path& file = files_[min(i, files_.size() - 1)];
     ImportedShot imported = shots_.at(i);
     // Whether a file gets the default lights must not depend on which of its glows are on just now.
     for (const double frame : shots_[i].roster.glow_frames()) {
       if (is_draft || is_lit(imported, scene.whole)) break;
       if (frame != options_.frame)
-        imported.peak_glow = max(imported.peak_glow, glow_at(files_[i], frame));
+        imported.peak_glow = max(imported.peak_glow, glow_at(file, frame));
     }
-    Shot shot = complete_shot(std::move(imported), scene, files_[i].string(), warnings);
+    Shot shot = complete_shot(std::move(imported), scene, file.string(), warnings);
     if (shots_[i].is_animated)
       std::ranges::copy(choices_in(options_), std::back_inserter(shot.source_choices));
     if (shot.only_drifts()) shot.source_choices.emplace_back(kDriftChoice);
-    shot.idle_lights = shots_[i].roster.lights_idle_in(shot);
-    check_shot(shot, files_[i].string());
+    std::ranges::copy(shots_[i].roster.lights_idle_in(shot), std::back_inserter(shot.idle_lights));
+    check_shot(shot, file.string());
     scene.shots.push_back({shot_names_[i], shot_to_json(shot)});
   }
 }

@@ -15,7 +15,11 @@ void check_import_options(const std::filesystem::path& scene, const ImportOption
 // The endings of source files, for messages: ".pbrt, .pbrt.gz, ... or .usdz".
 std::string source_endings();
 
-// The files of one scene. One gives the shot "default". Several must differ only in camera and
+// For each of a source's shots, the files that its render settings name.
+using ProductsOfShots = std::vector<std::vector<std::string>>;
+
+// The files of one scene. One gives the shot "default", or else one for each of its passes that is
+// asked for. Several must differ only in camera and
 // lights, and each gives a shot that is named after it. The scene is named after the first.
 class SourceFiles {
  public:
@@ -36,7 +40,9 @@ class SourceFiles {
   uint64_t hash_of_shots() const;
   // Whether another frame may give another scene. It is known once they have been poured.
   bool is_animated() const;
-  const ImportedShot& first_shot() const { return shots_.at(0); }  // Once they have been poured.
+  // These two are known once they have been poured.
+  const ImportedShot& first_shot() const { return shots_.at(0); }
+  ProductsOfShots products() const;
   std::optional<double> frame() const { return options_.frame; }
 
  private:

@@ -135,8 +135,10 @@ void forget_absent_names(Shot& shot, const SceneNames& names) {
   std::erase_if(shot.materials, [&](const MaterialOverride& material) {
     return !names.materials.may_have(material.name);
   });
-  std::erase_if(shot.objects,
-                [&](const ObjectSetting& object) { return !names.objects.may_have(object.name); });
+  std::erase_if(shot.objects, [&](const ObjectSetting& object) {
+    return object.name != "*" && object.name != kNameOfShotLights &&
+           !names.objects.may_have(object.name);
+  });
   for (Light& light : shot.lights) {
     for (std::optional<ObjectPatterns>* list : {&light.illuminates, &light.shadowed_by}) {
       if (!*list || (*list)->empty()) continue;

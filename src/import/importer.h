@@ -33,12 +33,20 @@ struct ImportOptions {
   // It is not, even if a stage's own settings ask for vectors: the shot may blur by itself.
   bool forgoes_vectors = false;
   std::shared_ptr<FileVersions> versions;  // The frames of a sequence share one.
+  // Each is the name or the path of one of a stage's RenderPass prims, and gives a shot.
+  std::vector<std::string> passes;
+  std::string settings;  // Likewise, of a RenderSettings prim.
 
   bool has_shutter_of(const ImportOptions& other) const {
     return shutter == other.shutter && needs_vectors == other.needs_vectors &&
            forgoes_vectors == other.forgoes_vectors;
   }
 };
+
+// The name of the shot that one of `passes` gives.
+inline std::string name_of_pass(const std::string& pass) {
+  return pass.substr(pass.rfind('/') + 1);
+}
 
 struct ImportedShot {
   Shot shot;  // It has only the lights that the file has; `bake_files` supplies the defaults.
@@ -55,6 +63,8 @@ struct ImportedShot {
   // In a push of a stage: how many units it has, and how many of those had no memo that held.
   uint64_t units = 0;
   uint64_t units_read = 0;
+  std::vector<std::string> products;       // The files that a stage's render settings name.
+  std::vector<ImportedShot> later_passes;  // One for each of the `passes` after the first.
 };
 
 // Passes a file's geometry and textures to the sink, on the threads of the calling TBB arena, and

@@ -2,7 +2,7 @@
 
 #include <unordered_set>
 
-#include "scene/name_pattern.h"
+#include "base/name_pattern.h"
 #include "shading/lights/light_groups.h"
 
 namespace ferry {
@@ -21,12 +21,23 @@ std::map<std::string, EmitterSetting> settings_by_object(const Shot& shot,
                                                          const std::set<std::string>& objects) {
   std::map<std::string, EmitterSetting> settings;
   for (const std::string& object : objects) settings.try_emplace(object);
+  const auto pattern_of = [&](const EmitterSetting& stated) {
+    const NamePattern own(stated.name);
+    const NamePattern under = own.under();
+    const auto meets_any = [&](const NamePattern& pattern) {
+      auto one = objects.lower_bound(pattern.prefix());
+      while (one != objects.end() && one->starts_with(pattern.prefix()) && !pattern.matches(*one))
+        ++one;
+      return one != objects.end() && pattern.matches(*one);
+    };
+    return !meets_any(own) && meets_any(under) ? under : own;
+  };
   for (const EmitterSetting& stated : shot.emitters) {
-    if (const NamePattern pattern(stated.name); !pattern.has_wildcards())
+    if (const NamePattern pattern = pattern_of(stated); !pattern.has_wildcards())
       settings.try_emplace(pattern.prefix());
   }
   for (auto stated = shot.emitters.rbegin(); stated != shot.emitters.rend(); ++stated) {
-    const NamePattern pattern(stated->name);
+    const NamePattern pattern = pattern_of(*stated);
     for (auto one = settings.lower_bound(pattern.prefix());
          one != settings.end() && one->first.starts_with(pattern.prefix()); ++one) {
       if (pattern.matches(one->first)) one->second.fall_back_on(*stated);
@@ -44,7 +55,7 @@ std::string group_of(const Light& light, const Shot& shot) {
   const MeshShape* mesh = mesh_of(light);
   if (mesh == nullptr || mesh->object.empty()) return std::string(group);
   for (const EmitterSetting& stated : shot.emitters) {
-    if (stated.group && NamePattern(stated.name).matches(mesh->object))
+    if (stated.group && NamePattern(stated.name).covers(mesh->object))
       group = LightGroups::name_of(stated);
   }
   return std::string(group);

@@ -36,7 +36,7 @@ FrameCore::FrameCore(std::shared_ptr<const SceneIndex> index, const Shot& shot,
     : scene(std::move(index)),
       grid(scene->grid().is_wide() ? scene->grid() : grid_for_lights(shot, scene->origin())),
       groups(shot),
-      materials(shot.materials, ColorConversion(shot)),
+      materials(overrides_by_name(shot, scene->names().materials), ColorConversion(shot)),
       objects(shot, scene->names().objects, materials),
       lights(
           shot.lights, scene->lights(), scene->origin(),
@@ -48,9 +48,7 @@ FrameCore::FrameCore(std::shared_ptr<const SceneIndex> index, const Shot& shot,
               objects.receivers()),
           [this](const EmissiveTriangle& row) { return !objects.is_hidden(row.object); },
           {grid, scene->light_anchors(), shot.camera.position}, scene->light_motions(),
-          baked_glows(shot, scene->names().objects)) {
-  check_material_names(shot, scene->names().materials);
-}
+          baked_glows(shot, scene->names().objects)) {}
 
 Frame::Frame(std::shared_ptr<const SceneIndex> index, Shot settings, const BlobLoader& load_blob,
              std::shared_ptr<const Bytes> table)

@@ -14,8 +14,8 @@ bool has_names(const Shot& shot) {
 }
 
 void check_names(const Shot& shot, const SceneNames& names) {
-  check_material_names(shot, names.materials);
-  const MaterialOverrides materials(shot.materials, ColorConversion(shot));
+  const MaterialOverrides materials(overrides_by_name(shot, names.materials),
+                                    ColorConversion(shot));
   const ObjectRules rules(shot, names.objects, materials);
   baked_glows(shot, names.objects);
 }
@@ -29,13 +29,30 @@ BakedGlows baked_glows(const Shot& shot, const NameList& objects) {
   return {shot.emitters, LightControls(shot), find};
 }
 
-void check_material_names(const Shot& shot, const NameList& materials) {
-  for (const MaterialOverride& material : shot.materials) {
-    if (material.name == MaterialOverride::kEvery || materials.may_have(material.name)) continue;
-    throw BadInput(
-        "the scene has no material \"{:.80}\"; `ferry shot SCENE --materials` lists them",
-        material.name);
+std::vector<MaterialOverride> overrides_by_name(const Shot& shot, const NameList& materials) {
+  constexpr size_t kMostMatches = 8 * kMaxMaterialOverrides;
+  ObjectFinder finder(materials, "material");
+  std::vector<MaterialOverride> all;
+  for (const MaterialOverride& given : shot.materials) {
+    // A material's own name needs no backslashes.
+    const bool is_a_name =
+        materials.all().contains(given.name) ||
+        (materials.may_have(given.name) && !NamePattern(given.name).has_wildcards());
+    if (is_a_name || given.name == MaterialOverride::kEvery) {
+      all.push_back(given);
+      continue;
+    }
+    const std::vector<std::string> names = finder.names_for(given.name, "materials");
+    if (names.empty()) {
+      throw BadInput(
+          "the scene has no material \"{:.80}\"; `ferry shot SCENE --materials` lists them",
+          given.name);
+    }
+    if (all.size() + names.size() > kMostMatches)
+      throw BadInput("the patterns in \"materials\" may have {} matches in all", kMostMatches);
+    for (const std::string& name : names) all.emplace_back(given).name = name;
   }
+  return all;
 }
 
 }  // namespace ferry

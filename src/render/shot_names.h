@@ -11,7 +11,8 @@ bool has_names(const Shot& shot);
 
 // Both throw BadInput if the shot names something that the scene surely lacks.
 void check_names(const Shot& shot, const SceneNames& names);
-void check_material_names(const Shot& shot, const NameList& materials);
+// Returns the shot's `materials`, with an item for each material in the place of a pattern.
+std::vector<MaterialOverride> overrides_by_name(const Shot& shot, const NameList& materials);
 
 // Finds the objects of the shot's `emitters`. It throws as `check_names` does.
 BakedGlows baked_glows(const Shot& shot, const NameList& objects);

@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "base/name_pattern.h"
 #include "base/utf8.h"
 #include "render/stand_ins.h"
 #include "scene/image_blob.h"
-#include "scene/name_pattern.h"
 #include "shading/lights/light_groups.h"
 #include "shading/shot/drift_choice.h"
 #include "shading/shot/item_matching.h"
@@ -76,11 +76,15 @@ ShotText::ShotText(std::string text, std::string source)
   outline_ = std::make_shared<const Json>(parse_strict_json(text_, source_, {"lights", take}));
 }
 
-LaidShot ShotText::lay_over(std::span<const NamedShot> scene_shots, const Laying& laying) const {
+Shot ShotText::base_among(std::span<const NamedShot> scene_shots, const Laying& laying) const {
   if (scene_shots.empty()) throw BadInput("the scene has no shot to lay {} over", source_);
   std::string base = laying.base.value_or(scene_shots.front().name);
   if (const Json& own = member(outline(), "base"); own.is_string()) base = own;
-  LaidShot laid = lay_over_shot(named_shot(scene_shots, base), laying);
+  return named_shot(scene_shots, base);
+}
+
+LaidShot ShotText::lay_over(std::span<const NamedShot> scene_shots, const Laying& laying) const {
+  LaidShot laid = lay_over_shot(base_among(scene_shots, laying), laying);
   finish_laying(laid);
   return laid;
 }
@@ -94,7 +98,10 @@ LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
   LaidShot laid{.frame = laying.frame.value_or(kBeforeAnyKey), .up_axis = up_axis_of(below)};
   const std::string source =
       laying.frame ? fmt::format("{}, at frame {}", source_, laid.frame) : source_;
-  ShotExtras extras{.has_vectors = laying.has_vectors, .has_whole_lists = was_written_by_ferry()};
+  ShotExtras extras{.has_vectors = laying.has_vectors,
+                    .has_whole_lists = was_written_by_ferry(),
+                    .shutter = laying.shutter,
+                    .is_over_a_text = laying.is_over_a_text};
   const auto parse = [&](std::string_view text) {
     return parse_shot(
         text, source, below, laid.frame, [&](const std::string&) { return below; }, extras);
@@ -235,7 +242,7 @@ void ShotText::check_choices(const Shot& scenes) const {
 std::string ShotText::lack_of_motion(const Laying& laying, const Shot& scenes,
                                      const Shot& shot) const {
   if (!shot.source_shutter) return {};
-  const std::optional<double> shutter = shutter_at(laying.frame);
+  const std::optional<double> shutter = laying.shutter ? laying.shutter : shutter_at(laying.frame);
   const double whole = *shot.source_shutter;
   const double opens = shot.source_shutter_open;
   if (shutter == 0 && whole > 0 && (opens > 0 || -opens > whole * kSameShutter)) {
@@ -250,7 +257,7 @@ std::string ShotText::lack_of_motion(const Laying& laying, const Shot& scenes,
         "render from that file itself",
         *shutter);
   }
-  if (has_moves()) return {};
+  if (has_moves() || laying.has_moves) return {};
   if (shutter > whole * kSameShutter) {
     return fmt::format(
         "is {}, but the scene's animated file was read with a shutter of {}, which a shot can only "

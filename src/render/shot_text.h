@@ -41,7 +41,10 @@ class ShotText {
     std::function<void(const std::string& place, const std::string& why)> on_lost_motion;
     bool is_baked = true;  // If not, the source has been read as this shot asks.
     bool wants_origins = false;
-    std::optional<bool> has_vectors;  // As in ShotExtras.
+    std::optional<bool> has_vectors;  // This and the next two are as in ShotExtras.
+    std::optional<double> shutter;
+    bool is_over_a_text = false;
+    bool has_moves = false;  // Whether another text that is laid with this one has any.
   };
 
   // `source` is for messages. Throws BadInput if the text is not JSON.
@@ -49,6 +52,8 @@ class ShotText {
 
   // Makes a job's shot. The images still go by the names that the file gives them. Throws BadInput.
   LaidShot lay_over(std::span<const NamedShot> scene_shots, const Laying& laying) const;
+  // Returns the scene's shot that it is to be laid over. Throws BadInput.
+  Shot base_among(std::span<const NamedShot> scene_shots, const Laying& laying) const;
   // The whole of laying one shot over another, whatever the file's `base` says. Another text may be
   // laid over the result, and `finish_laying` makes a job's shot of the last. Throws BadInput.
   LaidShot lay_over_shot(Shot below, const Laying& laying) const;

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "base/error.h"
+#include "base/name_pattern.h"
 #include "base/utf8.h"
-#include "scene/name_pattern.h"
 #include "shading/shot/stand_in_choice.h"
 
 namespace ferry {
@@ -27,7 +27,9 @@ void refuse_shown_stand_ins(const Shot& scenes, const Shot& shot, const std::str
     const NamePattern pattern(object.name);
     for (auto one = is_shown.lower_bound(pattern.prefix());
          one != is_shown.end() && one->first.starts_with(pattern.prefix()); ++one) {
-      if (pattern.matches(one->first)) one->second = *object.visible;
+      // A path means what is under it unless it is an object, which only the scene can tell.
+      if (*object.visible ? pattern.covers(one->first) : pattern.matches(one->first))
+        one->second = *object.visible;
     }
   }
   for (const auto& [name, shown] : is_shown) {
@@ -60,7 +62,9 @@ void refuse_controls_in_fog(const Shot& scenes, const Shot& shot, const std::str
         source, as_plain_text(found->second),
         name.empty() ? "the render settings" : as_plain_text(name));
   };
-  check("");
+  for (const auto& entry : controls) {
+    if (!entry.first.starts_with('/')) check(entry.first);  // It is no light of the shot.
+  }
   for (const Light& light : shot.lights) check(light.name);
 }
 

@@ -33,11 +33,13 @@ std::string full_path_of(const PushOrder& order) {
 // it.
 std::string describe(const ImportOptions& import) {
   const auto& [frame, shutter, variants, camera, animation, frames_per_second, allowed,
-               needs_vectors, forgoes_vectors, versions] = import;
-  return fmt::format("{}\n{}\n{}\n{}\n{}\nfalse{}{}", frame ? fmt::to_string(*frame) : "",
+               needs_vectors, forgoes_vectors, versions, passes, settings] = import;
+  return fmt::format("{}\n{}\n{}\n{}\n{}\nfalse{}{}{}", frame ? fmt::to_string(*frame) : "",
                      fmt::join(variants, "\n"), camera, animation, frames_per_second,
-                     shutter ? fmt::format("\n{}", *shutter) : "",
-                     needs_vectors ? "\nvectors" : "");
+                     shutter ? fmt::format("\n{}", *shutter) : "", needs_vectors ? "\nvectors" : "",
+                     passes.empty() && settings.empty()
+                         ? ""
+                         : fmt::format("\n{}\n{}", fmt::join(passes, " "), settings));
 }
 
 // A file that is read with other options is another source. A folder is the same at every frame.
@@ -145,6 +147,7 @@ pb::SceneInfo push_baked_here(FarmClient& farm, const PushOrder& order) {
   const LocalScene local(order.path, order.bake, order.import, order.muted_warnings);
   const SceneFolder& folder = local.folder();
   if (local.is_animated()) order.on_animated();
+  order.on_products(local.products());
   order.check_shots(folder.index()->shots());
   const Naming naming = naming_of(order, folder.name());
   const Pushed pushed = push_with_progress(
@@ -169,7 +172,10 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
   const auto pour = [&](SceneSink& sink) {
     files.pour(sink);
     if (files.is_animated()) order.on_animated();
-    std::call_once(checked, [&] { order.check_shots(files.draft_shots()); });
+    std::call_once(checked, [&] {
+      order.on_products(files.products());
+      order.check_shots(files.draft_shots());
+    });
   };
   const TemporaryDraft scratch;
   ProgressBar bar("Baking");

@@ -6,7 +6,7 @@
 #include "client/bake/reader_group.h"
 #include "client/scene_outline.h"
 #include "client/uploads.h"
-#include "import/importer.h"
+#include "import/bake_files.h"
 
 // Putting a scene on a farm, with progress bars.
 namespace ferry {
@@ -26,6 +26,8 @@ struct PushOrder {
   std::vector<std::string> muted_warnings;
   // Called if another frame of the source file may give another scene.
   std::function<void()> on_animated = [] {};
+  // It is called before `check_shots`, and may throw as that may.
+  std::function<void(const ProductsOfShots&)> on_products = [](const ProductsOfShots&) {};
 };
 
 // The name that the farm gives to what this client pushes under that one.

@@ -38,6 +38,7 @@ fs::path LocalScene::baked(const fs::path& path, const BakeOptions& options,
   SourceFiles source({&path, 1}, warnings, import);
   bake_files(source, parent / "scene", options);
   is_animated_ = source.is_animated();
+  products_ = source.products();
   print_warnings(warnings);
   // What the bake freed would otherwise count against what comes next.
   malloc_trim(0);

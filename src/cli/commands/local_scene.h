@@ -35,6 +35,7 @@ class LocalScene {
   const SceneFolder& folder() const { return folder_; }
   // Whether another frame may give another scene.
   bool is_animated() const { return is_animated_; }
+  const ProductsOfShots& products() const { return products_; }  // A folder has none.
 
  private:
   std::filesystem::path baked(const std::filesystem::path& path, const BakeOptions& options,
@@ -43,6 +44,7 @@ class LocalScene {
 
   std::optional<TemporaryDraft> temporary_;
   bool is_animated_ = false;
+  ProductsOfShots products_;
   SceneFolder folder_;
 };
 

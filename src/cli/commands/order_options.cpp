@@ -20,14 +20,26 @@ void OrderOptions::add_to(CLI::App& command) {
   farm_.add_to(command);
 }
 
-FarmClient OrderOptions::connect(const std::vector<OutputFrame>& frames) const {
-  delivery_.check_outputs(frames);
+OrderOptions OrderOptions::of(const Pass& pass, const Passes& all) const {
+  OrderOptions own = *this;
+  own.delivery_ = delivery_.of(pass, all);
+  if (all.all().size() > 1) own.pass_ = pass.name();
+  return own;
+}
+
+FarmClient OrderOptions::connect() const {
+  delivery_.check_outputs();
+  return connect_only();
+}
+
+FarmClient OrderOptions::connect_only() const {
   return farm_.connect(detach_ ? FarmOption::Waiting::kForAWhile : FarmOption::Waiting::kForEver);
 }
 
 pb::SubmitRequest OrderOptions::request(FrameNumber frame) const {
   pb::SubmitRequest request;
-  request.set_request_key(frame ? fmt::format("{}.{}", request_key_, *frame) : request_key_);
+  const std::string key = pass_.empty() ? request_key_ : request_key_ + "." + pass_;
+  request.set_request_key(frame ? fmt::format("{}.{}", key, *frame) : key);
   request.set_artist(artist_.name());
   request.set_priority(priority_);
   return request;
@@ -45,7 +57,8 @@ pb::JobInfo OrderOptions::place(FarmClient& farm, pb::SubmitRequest request,
     fmt::print("{}\n", job.job());
     std::fflush(stdout);
   } else {
-    print_note("Submitted job {}{}.\n", job.job(), frame ? fmt::format(", frame {}", *frame) : "");
+    print_note("Submitted job {}{}{}.\n", job.job(), frame ? fmt::format(", frame {}", *frame) : "",
+               pass_.empty() ? "" : ", pass " + pass_);
   }
   return job;
 }

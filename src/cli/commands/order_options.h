@@ -13,12 +13,17 @@ class OrderOptions {
   // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
+  // Returns a copy with the pass's own files, and its own keys if there are several.
+  OrderOptions of(const Pass& pass, const Passes& all) const;
+
   // Also checks that the outputs can be written.
-  FarmClient connect(const std::vector<OutputFrame>& frames = {std::nullopt}) const;
+  FarmClient connect() const;
+  FarmClient connect_only() const;
   const FarmOption& farm() const { return farm_; }
   const FinishingOptions& finishing() const { return delivery_.finishing(); }
   const Delivery& delivery() const { return delivery_; }
   bool detaches() const { return detach_; }
+  const std::string& request_key() const { return request_key_; }  // As it is given.
   bool may_be_a_retry() const { return request_key_ != drawn_key_; }
 
   // Returns a request that has the request key, artist and priority filled in.
@@ -38,6 +43,7 @@ class OrderOptions {
   int32_t priority_ = 0;
   std::string drawn_key_ = draw_request_key();
   std::string request_key_ = drawn_key_;
+  std::string pass_;  // It is empty unless there are several.
   FarmOption farm_;
 };
 

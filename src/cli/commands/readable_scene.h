@@ -19,6 +19,7 @@ class ReadableScene {
   const std::shared_ptr<const SceneIndex>& index() const;
   const BlobSource& blobs() const;
   bool is_animated() const { return local_ && local_->is_animated(); }
+  ProductsOfShots products() const { return local_ ? local_->products() : ProductsOfShots{}; }
 
  private:
   struct OnFarm {

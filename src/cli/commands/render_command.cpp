@@ -16,6 +16,7 @@
 #include "cli/options/display_option.h"
 #include "cli/options/finishing_options.h"
 #include "cli/options/options.h"
+#include "cli/options/passes.h"
 #include "cli/options/shot_options.h"
 #include "cli/output/progress_bar.h"
 #include "client/scene_outline.h"
@@ -123,18 +124,18 @@ void write_stats(const ReferenceResult& result, const Training& training, double
 // `loading_bytes` is what loading a frame adds to the process at its peak. The first finds that
 // out.
 void render_frame(const RenderOptions& options, const ReadableScene& scene, Reference& reference,
-                  FrameNumber number, Clock::time_point start,
+                  FrameNumber number, const Pass& pass, Clock::time_point start,
                   std::optional<uint64_t>& loading_bytes) {
   reference.leave_room(loading_bytes.value_or(0));
   const uint64_t earlier_peak = peak_resident_bytes();
   const uint64_t before = resident_bytes();
   const SceneOutline outline = SceneOutline::of(*scene.index());
-  ChosenShot chosen = options.shot.choose(outline.shots, number, options.import,
+  ChosenShot chosen = options.shot.choose(outline.shots, number, pass.import(),
                                           reading_of(options.scene, options.frames));
   options.finishing.request_layers(chosen.shot);
   outline.check(chosen.shot, chosen.name);
   const OutputFrame time = time_of(options.import, number);
-  const std::string output = numbered(options.output, time);
+  const std::string output = numbered(pass.in(options.output), time);
   options.finishing.check(output, chosen.shot.color_space);
   const auto core = std::make_shared<const FrameCore>(
       scene.index(), chosen.shot,
@@ -156,7 +157,7 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   malloc_trim(0);  // The tracers have ended, and writing needs their room.
   options.finishing.write(result.image, output, reference.leave_room(finishing));
   if (!options.stats.empty())
-    write_stats(result, training, seconds_since(start), numbered(options.stats, time));
+    write_stats(result, training, seconds_since(start), numbered(pass.in(options.stats), time));
   const PixelRect window = frame.shot.window();
   print_note("Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
              window.height(), frame.shot.samples, format_duration(seconds_since(start)),
@@ -167,10 +168,33 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
     print_note("warning: {}\n", warning);
 }
 
+void check_files_of(const Passes& passes, const RenderOptions& options) {
+  if (!passes.can_name(options.output) || !passes.can_name(options.stats)) return;
+  passes.require_apart(options.output);
+  passes.require_apart(options.stats);
+  for (const Pass& pass : passes.all()) {
+    check_image_name(pass.in(options.output));
+    check_outputs(pass.in(options.output), pass.in(options.stats),
+                  options.frames.times(options.import));
+  }
+}
+
+// So that a slip in the last pass costs no tracing of the first.
+void check_shots_of(const Passes& passes, const RenderOptions& options, const ReadableScene& scene,
+                    FrameNumber frame) {
+  if (passes.all().size() == 1) return;
+  const SceneOutline outline = SceneOutline::of(*scene.index());
+  for (const Pass& pass : passes.all()) {
+    const ChosenShot chosen = options.shot.choose(outline.shots, frame, pass.import(),
+                                                  reading_of(options.scene, options.frames));
+    outline.check(chosen.shot, chosen.name);
+  }
+}
+
 void render(const RenderOptions& options) {
   Clock::time_point start = Clock::now();
-  check_import_options(options.scene, options.import);
-  check_outputs(options.output, options.stats, options.frames.times(options.import));
+  Passes passes(options.scene, options.import);
+  check_files_of(passes, options);
   const uint64_t memory = options.memory > 0 ? options.memory : memory_limit() / 4 * 3;
 
   const std::vector<FrameNumber>& frames = options.frames.frames();
@@ -178,11 +202,16 @@ void render(const RenderOptions& options) {
     const ReadableScene scene(options.scene, options.farm, {memory},
                               options.shot.import_options(options.import, *frame),
                               options.shot.moot_warnings());
+    const bool were_checked = passes.can_name(options.output) && passes.can_name(options.stats);
+    passes.learn(scene.products());
+    if (!were_checked) check_files_of(passes, options);
+    if (frame == frames.begin()) check_shots_of(passes, options, scene, *frame);
     // The room that an evicted region leaves in one arena is of no use to the threads of another.
     mallopt(M_ARENA_MAX, 1);
     SettledBytes::allow_huge_pages(memory);
     const Merging merging = options.no_merged_tree ? Merging::kOff : Merging::kOn;
-    const bool is_exr = is_exr_name(options.output);
+    const bool is_exr = std::ranges::all_of(
+        passes.all(), [&](const Pass& pass) { return is_exr_name(pass.in(options.output)); });
     Reference reference(scene.blobs(),
                         {memory, options.preload, merging, is_exr ? 0 : kPngBytesAPixel, is_exr});
     const auto end = std::find_if(frame + 1, frames.end(), [&](FrameNumber later) {
@@ -190,8 +219,12 @@ void render(const RenderOptions& options) {
     });
     tbb::task_arena(reference.affordable_threads(memory)).execute([&] {
       std::optional<uint64_t> loading_bytes;
-      for (; frame != end; ++frame, start = Clock::now())
-        render_frame(options, scene, reference, *frame, start, loading_bytes);
+      for (; frame != end; ++frame) {
+        for (const Pass& pass : passes.all()) {
+          render_frame(options, scene, reference, *frame, pass, start, loading_bytes);
+          start = Clock::now();
+        }
+      }
     });
   }
 }
@@ -206,7 +239,7 @@ void add_render_command(CLI::App& program) {
                   "A baked folder, a pbrt, glTF or USD file, or a scene on the farm")
       ->type_name("NAME|PATH")
       ->required();
-  add_image_option(command, options->output)->required();
+  add_image_option(command, options->output);
   options->shot.add_to(command);
   options->frames.add_to(command);
   add_import_options(command, options->import);
@@ -224,7 +257,14 @@ void add_render_command(CLI::App& program) {
       ->type_name("FILE");
   options->farm.add_to(command);
   command.footer("The image is the same, bit for bit, for any --threads, --memory and machine.");
-  command.callback([options] { options->threads.run([&] { render(*options); }); });
+  command.callback([options] {
+    if (options->output.empty()) {
+      if (options->import.passes.empty() && options->import.settings.empty())
+        throw CLI::RequiredError("--output");
+      options->output = kPlaceOfProduct;
+    }
+    options->threads.run([&] { render(*options); });
+  });
 }
 
 }  // namespace ferry

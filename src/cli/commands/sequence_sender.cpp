@@ -29,7 +29,8 @@ void SequenceOptions::add_to(CLI::App& command) {
       .add_option_function<std::string>(
           "--write", take,
           "Make the frames one sequence, whose files the farm writes under its outputs, such as "
-          "sq10/beauty.####.exr. A frame whose file is that very image is not traced again")
+          "sq10/beauty.####.exr. A frame whose file is that very image is not traced again. Each "
+          "--pass is a sequence of its own")
       ->type_name("PATTERN")
       ->needs("--frames")
       ->excludes("--output", "--stats", "--display", "--supersede");
@@ -41,97 +42,118 @@ void SequenceOptions::add_to(CLI::App& command) {
 }
 
 SequenceSender::SequenceSender(const SequenceOptions& options, const FramesOption& frames,
-                               const OrderOptions& order)
+                               const OrderOptions& order, const Passes& passes)
     : order_(order) {
-  terms_.set_frames(frames.text());
-  terms_.set_write(options.write.value());
-  terms_.set_denoise(order.finishing().denoises());
-  terms_.set_keep_scenes(options.keeps_scenes);
-  frames_ = check_sequence_order(terms_);
+  pb::SequenceOrder terms;
+  terms.set_frames(frames.text());
+  terms.set_denoise(order.finishing().denoises());
+  terms.set_keep_scenes(options.keeps_scenes);
+  passes.require_apart(options.write.value());
+  for (const Pass& pass : passes.all()) {
+    terms.set_write(pass.in(options.write.value()));
+    frames_ = check_sequence_order(terms);
+    sequences_.push_back({order.of(pass, passes).request().request_key(), terms});
+  }
 }
 
-// A sequence that cannot be completed is cancelled. The files that it has written stay.
-pb::JobInfo SequenceSender::send(FarmClient& farm, const Source& source) {
+size_t SequenceSender::furthest_behind() const {
+  return std::ranges::min_element(sequences_, {}, &Sequence::sent) - sequences_.begin();
+}
+
+// If one sequence cannot be completed, all are cancelled. The files that they have written stay.
+std::vector<uint32_t> SequenceSender::send(FarmClient& farm, const Source& source) {
   if (look_up_farm(farm).outputs().empty() && !order_.may_be_a_retry()) throw BadInput(kNoOutputs);
-  const std::string resume = fmt::format("Repeat this with --request-key {} to go on from there.",
-                                         order_.request().request_key());
+  const std::string resume =
+      fmt::format("Repeat this with --request-key {} to go on from there.", order_.request_key());
   const OnInterruption note = say_if_interrupted("The farm may have some frames. " + resume);
+  const auto next_frame = [&] { return frames_[sequences_[furthest_behind()].sent()]; };
   try {
     send_all(farm, source);
   } catch (const RefusedForNow& refusal) {
-    if (sent() == 0) throw;
-    throw RefusedForNow("sequence {} stops before frame {}: {}. {}", sequence_.job(),
-                        frames_[sent()], refusal.what(), resume);
+    if (!has_begun()) throw;
+    throw RefusedForNow("sequence {} stops before frame {}: {}. {}", sequences_.front().info.job(),
+                        next_frame(), refusal.what(), resume);
   } catch (const Error&) {
-    if (sent() == 0 || sequence_.state() >= pb::JobInfo::DONE) throw;
-    pb::ApiRequest request;
-    request.mutable_cancel()->set_job(sequence_.job());
-    if (farm.ask_once(request).has_job())
-      print_note("Sequence {} is cancelled, at frame {}.\n", sequence_.job(), frames_[sent()]);
+    for (const Sequence& one : sequences_) {
+      if (one.sent() == 0 || one.info.state() >= pb::JobInfo::DONE) continue;
+      pb::ApiRequest request;
+      request.mutable_cancel()->set_job(one.info.job());
+      if (farm.ask_once(request).has_job())
+        print_note("Sequence {} is cancelled, at frame {}.\n", one.info.job(), next_frame());
+    }
     throw;
   }
-  return sequence_;
+  std::vector<uint32_t> numbers;
+  numbers.reserve(sequences_.size());
+  for (const Sequence& one : sequences_) numbers.push_back(one.info.job());
+  return numbers;
 }
 
 void SequenceSender::send_all(FarmClient& farm, const Source& source) {
-  for (int pushes = 1; sent() < frames_.size();) {
-    check_not_abandoned(sequence_);
+  for (int pushes = 1; sequences_[furthest_behind()].sent() < frames_.size();) {
+    check_not_abandoned(sequences_[furthest_behind()].info);
     try {
-      send_some(farm, source);
+      send_some(farm, source, furthest_behind());
       pushes = 1;
       has_nothing_to_wait_for_ = false;
     } catch (const NotOnTheFarm&) {
       if (++pushes > kMostPushesOfAScene || !source.forget()) throw;
     } catch (const RefusedForNow& refusal) {
-      if (sent() == 0 || !await_room(farm, refusal.what())) throw;
+      if (!has_begun() || !await_room(farm, refusal.what())) throw;
     }
   }
 }
 
 // The first request has one frame, so that the farm starts at once. Its answer says how many
 // frames an earlier try has sent.
-void SequenceSender::send_some(FarmClient& farm, const Source& source) {
-  const Frame first = source.read(frames_[sent()]);
+void SequenceSender::send_some(FarmClient& farm, const Source& source, size_t pass) {
+  Sequence& own = sequences_[pass];
+  const Frame first = source.read(pass, frames_[own.sent()]);
   pb::SubmitRequest request = first.request;
-  request.set_request_key(order_.request().request_key());
-  pb::SequenceOrder& order = *request.mutable_sequence() = terms_;
-  order.set_first(sent());
+  request.set_request_key(own.request_key);
+  pb::SequenceOrder& order = *request.mutable_sequence() = own.terms;
+  order.set_first(own.sent());
   size_t bytes = request.shot().size();
   order.add_shots()->swap(*request.mutable_shot());
-  for (size_t next = sent() + 1;
-       sent() > 0 && next < frames_.size() && bytes < kMostShotBytesInARequest &&
+  for (size_t next = own.sent() + 1;
+       own.sent() > 0 && next < frames_.size() && bytes < kMostShotBytesInARequest &&
        source.has_the_same_scene(frames_[next]);
        ++next) {
-    Frame frame = source.read(frames_[next]);
+    Frame frame = source.read(pass, frames_[next]);
     if (frame.images != first.images) break;
     bytes += frame.request.shot().size();
     order.add_shots()->swap(*frame.request.mutable_shot());
   }
-  const bool is_new = sent() == 0;
-  sequence_ = submit_job(farm, std::move(request), *first.images);
-  if (is_new && sent() > 1) source.versions.began_at(sequence_.submitted_at());
-  if (is_new && !order_.detaches()) print_note("Submitted sequence {}.\n", sequence_.job());
+  const bool is_new = own.sent() == 0;
+  own.info = submit_job(farm, std::move(request), *first.images);
+  if (is_new && own.sent() > 1) source.versions.began_at(own.info.submitted_at());
+  if (is_new && !order_.detaches()) {
+    print_note("Submitted sequence {}{}.\n", own.info.job(),
+               sequences_.size() > 1 ? ", for " + own.terms.write() : "");
+  }
 }
 
-// Returns false if the farm has long been done with all the frames that it was sent.
+// Returns false if the farm has long been done with all the frames that it was sent. A scene is
+// freed once its last pass is written.
 bool SequenceSender::await_room(FarmClient& farm, const std::string& refusal) {
-  if (!has_waited_)
-    print_note("Frame {} waits for earlier frames to be written: {}.\n", frames_[sent()], refusal);
+  if (!has_waited_) {
+    print_note("Frame {} waits for earlier frames to be written: {}.\n",
+               frames_[sequences_[furthest_behind()].sent()], refusal);
+  }
   has_waited_ = true;
-  const auto finished = [&] {
-    return sequence_.sequence().written() + sequence_.sequence().failed();
-  };
-  sequence_ = look_up_job(farm, sequence_.job());
-  if (finished() == sent()) {
-    if (has_nothing_to_wait_for_) return false;
-    has_nothing_to_wait_for_ = true;
-    std::this_thread::sleep_for(kTimeToFreeAScene);
+  for (auto one = sequences_.rbegin(); one != sequences_.rend(); ++one) {
+    if (one->sent() == 0) continue;
+    one->info = look_up_job(farm, one->info.job());
+    if (one->finished() == one->sent()) continue;
+    for (const uint32_t before = one->finished(); one->finished() == before;) {
+      check_not_abandoned(one->info);
+      one->info = await_news(farm, one->info);
+    }
     return true;
   }
-  for (const uint32_t before = finished(); finished() == before;) {
-    check_not_abandoned(sequence_);
-    sequence_ = await_news(farm, sequence_);
-  }
+  if (has_nothing_to_wait_for_) return false;
+  has_nothing_to_wait_for_ = true;
+  std::this_thread::sleep_for(kTimeToFreeAScene);
   return true;
 }
 

@@ -17,7 +17,8 @@ struct SequenceOptions {
   bool keeps_scenes = false;
 };
 
-// Sends a sequence's frames to the farm, which traces the first while the later ones are read.
+// Sends the frames of a sequence for each pass to the farm, which traces the first while the later
+// ones are read. The sequences go in step, so that one reading of a frame serves them all.
 class SequenceSender {
  public:
   // One frame's scene and shot, as a job would be submitted.
@@ -27,7 +28,7 @@ class SequenceSender {
   };
   struct Source {
     // It pushes the frame's scene if that is not the last one.
-    std::function<Frame(int frame)> read;
+    std::function<Frame(size_t pass, int frame)> read;
     // Whether the later frame has the scene of the one that was read last.
     std::function<bool(int frame)> has_the_same_scene;
     // Has the next reading push its scene again. Returns false if it is not this client's to push.
@@ -35,24 +36,33 @@ class SequenceSender {
     FileVersions& versions;
   };
 
-  // Throws BadInput if the frames, the path or the other options do not make a sequence.
+  // Throws BadInput if the frames, a path or the other options do not make sequences.
   SequenceSender(const SequenceOptions& options, const FramesOption& frames,
-                 const OrderOptions& order);
+                 const OrderOptions& order, const Passes& passes);
 
-  // Returns the sequence once it is acknowledged. Meanwhile it waits for the room that its own
-  // frames will free.
-  pb::JobInfo send(FarmClient& farm, const Source& source);
+  // Returns the sequences' numbers once all are acknowledged. Meanwhile it waits for the room that
+  // their own frames will free.
+  std::vector<uint32_t> send(FarmClient& farm, const Source& source);
 
  private:
-  uint32_t sent() const { return sequence_.sequence().sent(); }
-  void send_some(FarmClient& farm, const Source& source);
+  struct Sequence {
+    uint32_t sent() const { return info.sequence().sent(); }
+    uint32_t finished() const { return info.sequence().written() + info.sequence().failed(); }
+
+    std::string request_key;
+    pb::SequenceOrder terms;
+    pb::JobInfo info;
+  };
+
+  size_t furthest_behind() const;
+  bool has_begun() const { return sequences_.front().sent() > 0; }
+  void send_some(FarmClient& farm, const Source& source, size_t pass);
   void send_all(FarmClient& farm, const Source& source);
   bool await_room(FarmClient& farm, const std::string& refusal);
 
   const OrderOptions& order_;
-  pb::SequenceOrder terms_;
   std::vector<int> frames_;
-  pb::JobInfo sequence_;
+  std::vector<Sequence> sequences_;  // One for each pass.
   bool has_waited_ = false;
   bool has_nothing_to_wait_for_ = false;
 };

@@ -1,10 +1,10 @@
+#include "base/name_pattern.h"
 #include "base/system/resources.h"
 #include "cli/commands/commands.h"
 #include "cli/commands/farm_scenes.h"
 #include "cli/commands/local_scene.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
-#include "scene/name_pattern.h"
 #include "shading/shot/printed_shot.h"
 
 namespace ferry {

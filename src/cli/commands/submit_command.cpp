@@ -40,21 +40,36 @@ struct SubmitOptions {
 // one name, so that the farm bakes and stores again only what differs from the frame before.
 class FrameScenes {
  public:
-  FrameScenes(FarmClient& farm, const SubmitOptions& options) : farm_(farm), options_(options) {}
+  // The passes learn of their products from the first reading.
+  FrameScenes(FarmClient& farm, const SubmitOptions& options, Passes& passes)
+      : farm_(farm), options_(options), passes_(passes) {}
 
   bool has(FrameNumber frame) const {
     return scene_ && (!is_animated_ || options_.shot.reads_alike(options_.import, frame, frame_));
   }
   const SceneOutline& of(FrameNumber frame) {
     if (has(frame)) return *scene_;
-    scene_ = is_local_scene(options_.scene) ? push(frame) : find();
+    const SceneOutline scene = is_local_scene(options_.scene) ? push(frame) : find();
+    if (passes_.all().size() > 1 && !has_checked_passes_) check_passes(scene, frame);
+    scene_ = scene;
     frame_ = frame;
     return *scene_;
   }
   void forget() { scene_.reset(); }
 
  private:
+  // So that a slip in the last pass costs no tracing of the first.
+  void check_passes(const SceneOutline& scene, FrameNumber frame) {
+    for (const Pass& pass : passes_.all()) {
+      const ChosenShot chosen = options_.shot.choose(scene.shots, frame, pass.import(),
+                                                     reading_of(options_.scene, options_.frames));
+      scene.check(chosen.shot, chosen.name);
+    }
+    has_checked_passes_ = true;
+  }
+
   SceneOutline find() {
+    passes_.learn({});
     if (options_.order.may_be_a_retry()) {
       if (auto scene = SceneOutline::look_up(farm_, options_.scene)) return std::move(*scene);
       if (auto scene = find_by_removed_name(farm_, options_.scene)) return std::move(*scene);
@@ -64,27 +79,30 @@ class FrameScenes {
 
   SceneOutline push(FrameNumber frame) {
     const auto check = [&](std::span<const NamedShot> shots) {
-      options_.shot.choose(shots, frame, options_.import);
+      for (const Pass& pass : passes_.all()) options_.shot.choose(shots, frame, pass.import());
     };
     return push_for_a_job(farm_, options_.order.farm(),
                           {.path = options_.scene,
                            .import = options_.shot.import_options(options_.import, frame),
                            .check_shots = check,
                            .muted_warnings = options_.shot.moot_warnings(),
-                           .on_animated = [&] { is_animated_ = true; }});
+                           .on_animated = [&] { is_animated_ = true; },
+                           .on_products = std::bind_front(&Passes::learn, &passes_)});
   }
 
   FarmClient& farm_;
   const SubmitOptions& options_;
+  Passes& passes_;
   std::optional<SceneOutline> scene_;
   FrameNumber frame_;
   bool is_animated_ = false;
+  bool has_checked_passes_ = false;
 };
 
 // It names the scene by its id, as a name could come to mean another scene between two tries.
-SequenceSender::Frame request_for(const SceneOutline& scene, FrameNumber frame,
+SequenceSender::Frame request_for(const SceneOutline& scene, FrameNumber frame, const Pass& pass,
                                   const SubmitOptions& options) {
-  ChosenShot chosen = options.shot.choose(scene.shots, frame, options.import,
+  ChosenShot chosen = options.shot.choose(scene.shots, frame, pass.import(),
                                           reading_of(options.scene, options.frames));
   options.order.finishing().request_layers(chosen.shot);
   scene.check(chosen.shot, chosen.name);
@@ -100,11 +118,27 @@ SequenceSender::Frame request_for(const SceneOutline& scene, FrameNumber frame,
   return {std::move(request), chosen.files};
 }
 
-uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
+// A pass, with the names of its own files.
+struct PassOrder {
+  const Pass& pass;
+  OrderOptions order;
+};
+
+std::vector<PassOrder> orders_for(const Passes& passes, const SubmitOptions& options) {
+  std::vector<PassOrder> orders;
+  for (const Pass& pass : passes.all()) {
+    orders.push_back({pass, options.order.of(pass, passes)});
+    orders.back().order.delivery().check_outputs(options.frames.times(options.import));
+  }
+  return orders;
+}
+
+uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame, const PassOrder& own,
                const SubmitOptions& options) {
-  auto [request, images] = request_for(scene, frame, options);
+  auto [request, images] = request_for(scene, frame, own.pass, options);
+  request.set_request_key(own.order.request(frame).request_key());
   if (options.supersede) request.set_supersedes(previous_try(look_up_farm(farm), request));
-  const pb::JobInfo job = options.order.place(farm, std::move(request), *images, frame);
+  const pb::JobInfo job = own.order.place(farm, std::move(request), *images, frame);
   if (options.supersede) print_note("{}\n", fate_of_previous_try(farm, job));
   return job.job();
 }
@@ -112,13 +146,14 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame,
 // Nothing keeps a scene on the farm between its push and its job, so one that someone removes just
 // then is pushed again. `start` becomes the end of the last push.
 uint32_t push_and_place(FarmClient& farm, FrameScenes& scenes, FrameNumber frame,
-                        const SubmitOptions& options, Clock::time_point& start) {
-  if (!is_local_scene(options.scene)) return place(farm, scenes.of(frame), frame, options);
+                        const PassOrder& own, const SubmitOptions& options,
+                        Clock::time_point& start) {
+  if (!is_local_scene(options.scene)) return place(farm, scenes.of(frame), frame, own, options);
   for (int pushes = 0; pushes < kMostPushesOfAFrame; ++pushes) {
     try {
       const SceneOutline& scene = scenes.of(frame);
       start = Clock::now();
-      return place(farm, scene, frame, options);
+      return place(farm, scene, frame, own, options);
     } catch (const NotOnTheFarm&) {
       scenes.forget();
     }
@@ -128,51 +163,68 @@ uint32_t push_and_place(FarmClient& farm, FrameScenes& scenes, FrameNumber frame
 }
 
 void submit_sequence(const SubmitOptions& options) {
-  check_import_options(options.scene, options.import);
-  SequenceSender sender(options.sequence, options.frames, options.order);
+  Passes passes(options.scene, options.import);
+  std::optional<SequenceSender> sender;
+  const auto prepare = [&] {
+    sender.emplace(options.sequence, options.frames, options.order, passes);
+  };
+  if (passes.can_name(options.sequence.write.value())) prepare();
   const Clock::time_point start = Clock::now();
   FarmClient farm = options.order.connect();
-  FrameScenes scenes(farm, options);
-  const auto read = [&](int frame) { return request_for(scenes.of(frame), frame, options); };
+  FrameScenes scenes(farm, options, passes);
+  if (!sender) {
+    scenes.of(options.frames.frames().front());
+    prepare();
+  }
+  const auto read = [&](size_t pass, int frame) {
+    return request_for(scenes.of(frame), frame, passes.all()[pass], options);
+  };
   const auto forget = [&] {
     scenes.forget();
     return is_local_scene(options.scene);
   };
-  const uint32_t number = sender
-                              .send(farm, {read, [&](int frame) { return scenes.has(frame); },
-                                           forget, options.shot.versions()})
-                              .job();
-  if (options.order.detaches()) fmt::print("{}\n", number);
-  options.order.await(farm, number, start);
+  const std::vector<uint32_t> numbers = sender.value().send(
+      farm, {read, [&](int frame) { return scenes.has(frame); }, forget, options.shot.versions()});
+  if (options.order.detaches()) fmt::print("{}\n", fmt::join(numbers, "\n"));
+  for (const uint32_t number : numbers) options.order.await(farm, number, start);
 }
 
 // A refusal is final only if there is no frame of its own to wait for.
 void submit(const SubmitOptions& options) {
-  check_import_options(options.scene, options.import);
+  Passes passes(options.scene, options.import);
+  std::vector<PassOrder> orders;
+  if (options.order.delivery().can_be_named_by(passes)) orders = orders_for(passes, options);
   Clock::time_point start = Clock::now();
-  FarmClient farm = options.order.connect(options.frames.times(options.import));
-  FrameScenes scenes(farm, options);
+  FarmClient farm = options.order.connect_only();
+  FrameScenes scenes(farm, options, passes);
+  const std::vector<FrameNumber>& frames = options.frames.frames();
+  if (orders.empty()) {
+    scenes.of(frames.front());
+    orders = orders_for(passes, options);
+  }
   struct Placed {
     FrameNumber frame;
+    const OrderOptions& order;
     uint32_t job;
     Clock::time_point at;
   };
   std::deque<Placed> placed;
   const auto deliver_oldest = [&] {
-    options.order.await(farm, placed.front().job, placed.front().at,
-                        time_of(options.import, placed.front().frame));
+    const Placed& oldest = placed.front();
+    oldest.order.await(farm, oldest.job, oldest.at, time_of(options.import, oldest.frame));
     placed.pop_front();
   };
-  const std::vector<FrameNumber>& frames = options.frames.frames();
-  for (auto frame = frames.begin(); frame != frames.end(); start = Clock::now()) {
+  for (size_t next = 0; next < frames.size() * orders.size(); start = Clock::now()) {
+    const FrameNumber frame = frames[next / orders.size()];
+    const PassOrder& own = orders[next % orders.size()];
     try {
-      const uint32_t job = push_and_place(farm, scenes, *frame, options, start);
-      placed.push_back({*frame, job, start});
-      ++frame;
+      const uint32_t job = push_and_place(farm, scenes, frame, own, options, start);
+      placed.push_back({frame, own.order, job, start});
+      ++next;
     } catch (const RefusedForNow& refusal) {
-      if (placed.empty() && frame == frames.begin()) throw;
+      if (placed.empty() && (next == 0 || !frame)) throw;
       if (placed.empty())
-        throw RefusedForNow("from frame {} on: {}", frame->value(), refusal.what());
+        throw RefusedForNow("from frame {} on: {}", frame.value(), refusal.what());
       deliver_oldest();
     } catch (const BadInput& error) {
       if (!placed.empty())

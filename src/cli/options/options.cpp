@@ -11,6 +11,7 @@
 #include "base/error.h"
 #include "base/system/resources.h"
 #include "base/units.h"
+#include "cli/options/passes.h"
 #include "coordinator/config/replica_allowance.h"
 #include "import/importer.h"
 #include "import/parse_number.h"
@@ -75,7 +76,7 @@ CLI::Option* add_count_option(CLI::App& command, const std::string& name, uint64
 
 CLI::Option* add_image_option(CLI::App& command, std::string& path) {
   const auto take = [&path](const std::string& text) {
-    check_image_name(text);
+    if (!text.ends_with(kPlaceOfProduct)) check_image_name(text);
     path = text;
   };
   return command
@@ -101,6 +102,22 @@ void add_import_options(CLI::App& command, ImportOptions& options) {
       ->type_name("SET=VARIANT")
       ->allow_extra_args(false);
   command.add_option("--camera", options.camera, "Look through this camera of a USD stage")
+      ->type_name("PRIM");
+  const auto add_pass = [&options](const std::string& pass) {
+    if (name_of_pass(pass).empty()) throw BadInput("give the name of a RenderPass, or its path");
+    if (std::ranges::count(options.passes, name_of_pass(pass), name_of_pass) > 0)
+      throw BadInput("two passes have the name {}", name_of_pass(pass));
+    options.passes.push_back(pass);
+  };
+  add_parsed_option(command, "--pass", add_pass,
+                    "Render this RenderPass of a USD stage, by its name or its path. It may be "
+                    "repeated, and the stage is then read once. The pass's name replaces <pass> in "
+                    "the names of the outputs")
+      ->type_name("NAME")
+      ->trigger_on_parse();
+  command
+      .add_option("--settings", options.settings,
+                  "Use these RenderSettings of a USD stage, by their name or their path")
       ->type_name("PRIM");
   add_allow_option(command, options.allowed);
   const auto set_time = [&options](const std::string& text) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <map>
 #include <optional>
 #include <set>
 #include <span>
@@ -9,7 +10,7 @@
 
 #include "cli/options/frames_option.h"
 #include "cli/options/sequence_files.h"
-#include "render/shot_text.h"
+#include "render/shot_stack.h"
 
 namespace ferry {
 
@@ -29,26 +30,29 @@ struct ChosenShot {
   // The blobs of the images that it named by path. Its other images are the scene's.
   ShotFileCache::Blobs files;
   bool is_from_file = false;
+  // The scene's shot or the pass, and then the files, that lie under the file `name`.
+  std::vector<std::string> below;
 };
 
-// The options --shot, --resolution, --spp, --bounces, --seed, --crop and --aovs. They override a
-// shot file, which overrides the scene's default shot.
+// The options --shot, --resolution, --spp, --bounces, --seed, --crop and --aovs. They override the
+// shot files, each of which overrides those before it, and the scene's default shot or the pass.
 class ShotOptions {
  public:
   ShotOptions() = default;
   // As if only --shot had been given.
-  explicit ShotOptions(std::string shot) : shot_(std::move(shot)) {}
+  explicit ShotOptions(std::string shot) : shots_{std::move(shot)} {}
 
   // This object must outlive the parsing of the command line.
   void add_to(CLI::App& command);
 
-  // A still is at --time, or else at the shot's first keys. The file and its images are read once,
-  // so a save in mid-sequence changes no frame. Throws BadInput.
+  // A still is at --time, or else at the shot's first keys. The files and their images are read
+  // once, so a save in mid-sequence changes no frame. It takes the first of the passes that are
+  // `given`. Throws BadInput.
   ChosenShot choose(std::span<const NamedShot> scene_shots, FrameNumber frame = {},
                     const ImportOptions& given = {},
                     Reading reading = Reading::kForEachFrame) const;
-  // These two are for a caller that reads the file itself, so --shot must have been given. The shot
-  // still names its images by their paths. They throw BadInput.
+  // These two are for a caller that reads the file itself, so --shot must have been given once. The
+  // shot still names its images by their paths. They throw BadInput.
   std::filesystem::path file(std::span<const NamedShot> scene_shots) const;
   LaidShot read(const ShotText& text, std::span<const NamedShot> scene_shots,
                 const ImportOptions& given, bool is_baked = false) const;
@@ -73,15 +77,20 @@ class ShotOptions {
     uint32_t height;
   };
 
-  const ShotText& text() const;
-  // For use before the scene's shots are known. It is null unless --shot seems to name a file.
-  const ShotText* likely_text() const;
+  const ShotText& text_of_file(const std::string& file) const;
+  // For use before the scene's shots are known: those of the --shot that seem to name files.
+  ShotStack likely_texts() const;
+  ImportOptions import_options_over(const ShotStack& texts, const ImportOptions& given,
+                                    FrameNumber frame) const;
+  // Whether --aovs decides that there is a layer of vectors, or that there is none.
+  std::optional<bool> has_vectors() const;
   ShotText::Laying laying(const ImportOptions& given, FrameNumber frame) const;
   // Of a printed shot that has no checksums by which to follow an animated scene.
-  void warn_if_frozen(const ShotText& text) const;
+  void warn_if_frozen(const std::string& name) const;
+  void warn_once(const std::string& text) const;
   void override_settings(Shot& shot) const;
 
-  std::optional<std::string> shot_;
+  std::vector<std::string> shots_;
   std::optional<Resolution> resolution_;
   std::optional<uint32_t> samples_;
   std::optional<uint32_t> bounces_;
@@ -89,7 +98,8 @@ class ShotOptions {
   std::optional<LightCacheMode> light_cache_;
   std::optional<PixelRect> crop_;
   std::optional<Aovs> aovs_;
-  mutable std::optional<ShotText> text_;
+  bool adds_aovs_ = false;
+  mutable std::map<std::string, ShotText> texts_;
   mutable std::set<std::string> warned_of_;
   mutable SequenceFiles images_;
   std::shared_ptr<FileVersions> versions_ = std::make_shared<FileVersions>();

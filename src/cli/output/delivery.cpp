@@ -88,6 +88,7 @@ void Delivery::add_to(CLI::App& command) {
 }
 
 void Delivery::check_outputs(const std::vector<OutputFrame>& frames) const {
+  if (!output_.empty()) check_image_name(output_);
   ferry::check_outputs(output_, stats_, frames);
   if (!output_.empty()) finishing_.check_colors(output_);
 }
@@ -101,6 +102,15 @@ void Delivery::check_suits(const pb::JobInfo& job) const {
   if (!output_.empty() || !stats_.empty() || display_.viewer() != nullptr) check_has_an_image(job);
   if (job.has_sequence() && finishing_.denoises() && !job.sequence().denoise())
     throw BadInput("--denoise: sequence {} was submitted without it", job.job());
+}
+
+Delivery Delivery::of(const Pass& pass, const Passes& all) const {
+  all.require_apart(output_);
+  all.require_apart(stats_);
+  Delivery own = *this;
+  own.output_ = pass.in(output_);
+  own.stats_ = pass.in(stats_);
+  return own;
 }
 
 Delivery Delivery::of(OutputFrame frame) const {

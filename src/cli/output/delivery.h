@@ -4,6 +4,7 @@
 #include "cli/options/farm_option.h"
 #include "cli/options/finishing_options.h"
 #include "cli/options/output_names.h"
+#include "cli/options/passes.h"
 #include "client/jobs.h"
 
 namespace ferry {
@@ -24,6 +25,11 @@ class Delivery {
   const FinishingOptions& finishing() const { return finishing_; }
   // Returns a copy that has that frame's number in the names of its files.
   Delivery of(OutputFrame frame) const;
+  // Likewise for a pass. Throws BadInput if another of the passes would have the same files.
+  Delivery of(const Pass& pass, const Passes& all) const;
+  bool can_be_named_by(const Passes& passes) const {
+    return passes.can_name(output_) && passes.can_name(stats_);
+  }
 
   // Shows the job's progress until it is done, then writes what was asked for. `submitted` is when
   // this process began to submit it, if it did.

@@ -11,6 +11,12 @@ constexpr size_t kMostInHand = 6;
 constexpr int kMostFailedFrames = 20;
 constexpr Duration kFirstRetry = 250ms;
 
+std::string body_of(SceneLibrary& library, const std::string& id) {
+  const auto scene = library.scenes().find(id);
+  if (scene == library.scenes().end() || scene->second.record().body().empty()) return id;
+  return scene->second.record().body();
+}
+
 }  // namespace
 
 Sequence::Sequence(SequenceContext& context, const pb::SequenceRecord& record, bool is_recorded)
@@ -216,11 +222,12 @@ void Sequence::start_again(Frame& frame) {
   go_on(frame, Step::kRead);
 }
 
+// It goes by the scene's body, since the scene's other shots change no pixel of this one.
 Outputs::Target Sequence::target_of(uint32_t place, const pb::JobRecord& job,
                                     uint64_t kernel) const {
   const bool denoises = intended_.order().denoise();
-  const std::string recipe =
-      fmt::format("{} {} {:016x} {}", job.scene(), job.shot().id(), kernel, denoises);
+  const std::string recipe = fmt::format("{} {} {:016x} {}", body_of(context_.library, job.scene()),
+                                         job.shot().id(), kernel, denoises);
   return {path_of(place), BlobId::of(bytes_of(recipe)), denoises};
 }
 

@@ -31,7 +31,7 @@
 //   warning     a `text`
 //   unsupported a `text`, and `what`, which is the name of a kind in ../unsupported.h
 //   error       a `text`; the stream ends here
-//   shot        the camera, the settings and the lights; the stream ends here    stream.h
+//   shot        the camera, settings and lights of each pass; the stream ends    stream.h
 //
 // What moves has a `key_count`: so many blocks of points, or transforms for each instance.
 // If that serves only the vectors of a sharp frame, instances have `drifts`, and geometry has a

@@ -82,34 +82,42 @@ class StreamReader {
     tasks_.finish();
     stubs_.finish();
     prototypes_.finish(warnings_);
+    ImportedShot first = shot_in(record, record.fields());
+    for (const Json& pass : record.fields()["later_passes"].elements())
+      first.later_passes.push_back(shot_in(record, pass));
+    return first;
+  }
+
+ private:
+  static constexpr size_t kMostTasks = 256;
+
+  // `own` has what may differ from pass to pass.
+  ImportedShot shot_in(const Record& record, const Json& own) {
     const Json fields = record.fields();
-    ImportedShot imported{.shot = parse_shot(fields["shot"].text(), record.place()),
-                          .has_camera = fields["has_camera"].boolean_or(false),
+    ImportedShot imported{.shot = parse_shot(own["shot"].text(), record.place()),
+                          .has_camera = own["has_camera"].boolean_or(false),
                           .emission_may_be_ornament = true,
-                          .is_dark_on_purpose = fields["is_dark_on_purpose"].boolean_or(false),
+                          .is_dark_on_purpose = own["is_dark_on_purpose"].boolean_or(false),
                           .is_animated = fields["is_animated"].boolean_or(false),
-                          .roster = std::move(roster_),
+                          .roster = roster_,
                           .units = fields["units"].integer_or(0),
                           .units_read = fields["units_read"].integer_or(0)};
+    for (const Json& name : own["products"].elements()) imported.products.push_back(name.text());
     blaming(record.place(),
-            [&] { light_shapes_.give_to(imported.shot, fields["light_shapes"], warnings_); });
+            [&] { light_shapes_.give_to(imported.shot, own["light_shapes"], warnings_); });
     imported.shot.source_choices.assign(stand_ins_.begin(), stand_ins_.end());
     check_shot(imported.shot, record.place());
-    for (const Json& layer : fields["light_paths"].elements()) add_layer(layer, imported.shot);
+    for (const Json& layer : own["light_paths"].elements()) add_layer(layer, imported.shot);
     std::map<std::string, Json> files;
     for (const Json& file : fields["files"].elements()) files.emplace(file["name"].text(), file);
-    std::map<std::pair<std::string, ShotFile>, std::string> stored;
     for_each_image(imported.shot, [&](std::string& name, ShotFile kind) {
       if (!files.contains(name)) fields["files"].fail("lacks {:.80}", name);
-      std::string& blob = stored[{name, kind}];
+      std::string& blob = stored_[{name, kind}];
       if (blob.empty()) blob = store(files.at(name), kind, record.place());
       name = blob;
     });
     return imported;
   }
-
- private:
-  static constexpr size_t kMostTasks = 256;
 
   void add_unsupported(const Record& record) {
     const Json fields = record.fields();
@@ -210,6 +218,7 @@ class StreamReader {
   LightShapes light_shapes_;
   Roster roster_;
   std::set<std::string> stand_ins_;
+  std::map<std::pair<std::string, ShotFile>, std::string> stored_;  // The blobs of lights' files.
   BoundedTasks tasks_;  // Last, so that its tasks end before what they use does.
 };
 

@@ -36,6 +36,8 @@ nlohmann::json request_for(const std::filesystem::path& path, const ImportOption
                             {"file", path.string()},
                             {"memory", memory},
                             {"threads", tbb::this_task_arena::max_concurrency()}};
+  if (!options.passes.empty()) request["passes"] = options.passes;
+  if (!options.settings.empty()) request["settings"] = options.settings;
   if (options.frame) request["frame"] = *options.frame;
   if (options.shutter) request["shutter"] = *options.shutter;
   if (options.needs_vectors) request["needs_vectors"] = true;

@@ -1,7 +1,7 @@
 #include "live/shot_file/shot_document.h"
 
+#include "base/name_pattern.h"
 #include "live/shot_file/json_text.h"
-#include "scene/name_pattern.h"
 #include "shading/shot/keyframes.h"
 #include "shading/shot/shot_json.h"
 
@@ -42,7 +42,7 @@ void set_value(std::string& text, const Json& document, const Path& path, const 
 bool is_overruled(const Json& emitters, size_t index, const Json& values) {
   const std::string object = NamePattern(emitters[index].value("name", "")).prefix();
   for (size_t later = index + 1; later < emitters.size(); ++later) {
-    if (!NamePattern(emitters[later].value("name", "")).matches(object)) continue;
+    if (!NamePattern(emitters[later].value("name", "")).covers(object)) continue;
     for (const auto& value : values.items()) {
       if (emitters[later].contains(value.key())) return true;
     }

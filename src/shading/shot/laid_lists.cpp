@@ -37,7 +37,8 @@ void put_items_under(const std::vector<Item>& below, std::vector<Item>& items) {
   items.insert(items.begin(), below.begin(), below.end());
 }
 
-// A layer of the text takes the place of one that has the same name.
+}  // namespace
+
 void put_layers_under(const Aovs& below, Aovs& aovs) {
   const auto name_of = [](std::string_view item) { return item.substr(0, item.find('=')); };
   const auto own = aovs.items();
@@ -48,8 +49,6 @@ void put_layers_under(const Aovs& below, Aovs& aovs) {
   for (const auto& item : own) all.add(item);
   aovs = std::move(all);
 }
-
-}  // namespace
 
 InheritedLists::InheritedLists(const nlohmann::json& document, const shot_fields::Place& place,
                                bool replaces_all, const Shot& below)

@@ -32,6 +32,9 @@ class InheritedLists {
   Shot kept_;  // It has only the lists that the text adds to, and the settings of groups.
 };
 
+// One of `aovs` takes the place of a layer below that has the same name. Throws BadInput.
+void put_layers_under(const Aovs& below, Aovs& aovs);
+
 // A light's list of links that starts by taking objects away takes them from the list that the
 // light had.
 void lay_links_over(const std::optional<ObjectPatterns>& below, ObjectPatterns& list);

@@ -28,6 +28,9 @@ struct ShotExtras {
   // Whether its lists already have all that they are to keep of the shot below, as a print's do.
   bool has_whole_lists = false;
   std::string lists;  // A JSON object, whose lists stand in for those of the text.
+  // These two are for one of several texts that are laid in turn, which all have one `shutter`.
+  std::optional<double> shutter;
+  bool is_over_a_text = false;
 };
 
 // Whatever the text leaves out is taken from the shot that it names as its "base", or else from

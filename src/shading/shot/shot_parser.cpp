@@ -7,6 +7,7 @@
 #include "shading/shot/keyframes.h"
 #include "shading/shot/laid_lists.h"
 #include "shading/shot/light_identity.h"
+#include "shading/shot/light_patterns.h"
 #include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_reader.h"
@@ -129,8 +130,8 @@ std::vector<Json> states_of(const Json& change, const Place& place) {
   return states;
 }
 
-// Each change is for the lights of one name, or the light with one id: null, a whole light, or some
-// of their keys. A light keeps the key by which it is changed, whatever it is named.
+// Each change is for the lights of one name or pattern, or the light with one id: null, a whole
+// light, or some of their keys. A light keeps the key by which it is changed, whatever it is named.
 class NamedChanges {
  public:
   NamedChanges(const Json& changes, const Place& place, const Timing& timing, UpAxis axis)
@@ -146,6 +147,11 @@ class NamedChanges {
       identify_lights(shot.lights);
       break;
     }
+    std::set<std::string> partial;
+    for (const auto& change : now_.items()) {
+      if (!is_ever_whole(change.key())) partial.insert(change.key());
+    }
+    patterns_ = LightPatterns(std::move(partial), shot, place_);
     for (IdleLight& light : std::exchange(shot.idle_lights, {})) {
       if (change_idle(light)) idle_.push_back(std::move(light));
     }
@@ -166,18 +172,28 @@ class NamedChanges {
   }
 
  private:
-  std::vector<std::string> keys_for(const auto& light) const {
+  // A pattern yields to a whole light, and its null yields to any more particular key.
+  std::vector<std::string> keys_for(const auto& light) {
     std::vector<std::string> keys;
     if (now_.contains(light.name)) keys.push_back(light.name);
     if (!light.id.empty() && light.id != light.name && now_.contains(light.id))
       keys.push_back(light.id);
+    const bool is_replaced = !keys.empty() && now_[keys.front()].contains("type");
+    const std::vector<std::string> patterns = patterns_.keys_for(light.name, light.id);
+    for (auto key = patterns.rbegin(); key != patterns.rend(); ++key) {
+      hidden_.insert(*key);
+      if (!is_replaced && (keys.empty() || !now_[*key].is_null())) keys.insert(keys.begin(), *key);
+    }
     return keys;
   }
 
-  bool may_meet_nothing(const std::string& key) const {
+  bool is_ever_whole(const std::string& key) const {
     const auto is_whole = [](const Json& state) { return state.contains("type"); };
-    return now_[key] == Json::object() ||
-           (now_[key].is_null() && std::ranges::any_of(states_of(keyed_[key], place_), is_whole));
+    return is_whole(now_[key]) || std::ranges::any_of(states_of(keyed_[key], place_), is_whole);
+  }
+
+  bool may_meet_nothing(const std::string& key) const {
+    return now_[key] == Json::object() || (now_[key].is_null() && is_ever_whole(key));
   }
 
   void note_if_kept_at_some_frame(const std::string& key, const std::string& group) {
@@ -236,6 +252,7 @@ class NamedChanges {
   const Place& place_;
   const Timing& timing_;
   const UpAxis axis_;
+  LightPatterns patterns_;
   std::set<std::string> shown_;  // The keys that have met a light of each kind.
   std::set<std::string> hidden_;
   std::vector<IdleLight> idle_;
@@ -327,19 +344,22 @@ Shot parse_shot(std::string_view json, const std::string& source, const Shot& de
   }
   const CameraSettings inherited_camera = shot.camera;
   InheritedLists inherited(document, place, extras.has_whole_lists, shot);
-  const std::optional<double> shutter = read_settings(document, place, shot);
+  const std::optional<double> own_shutter = read_settings(document, place, shot);
+  const std::optional<double> shutter = extras.shutter ? extras.shutter : own_shutter;
   inherited.put_under(shot, source);
   if (defaults.up_axis)
     keep_horizon(inherited_camera, axis, member(document, "camera"), shot.camera);
-  if (shutter) shorten_shutter(document, *shutter, shot);
+  if (shutter && (!extras.is_over_a_text || document.contains("shutter_range")))
+    shorten_shutter(document, *shutter, shot);
   if (document.contains("lights")) shot.lights = std::move(lights);
 
   // With no shutter at all, only a `motion` that is stated blurs.
   const auto states_motion = [](const Json& change) { return change.contains("motion"); };
+  const bool was_sharp = !moves(shot) || (extras.is_over_a_text && shot.shutter_range[1] == 0);
   const bool is_sharp = !(shot.source_shutter > 0) &&
                         (shutter ? *shutter == 0
-                                 : !moves(shot) && std::none_of(named_lights.begin(),
-                                                                named_lights.end(), states_motion));
+                                 : was_sharp && std::none_of(named_lights.begin(),
+                                                             named_lights.end(), states_motion));
   const bool is_blurred_by_hand = !is_sharp && !shutter && !(shot.source_shutter > 0);
   if (frame == kBeforeAnyKey) {
     at_frame(named_lights, *frame, list);  // It says where any bad key is.

@@ -1,6 +1,7 @@
 """What Ferry asks of the translator."""
 
 import dataclasses
+from collections.abc import Sequence
 
 
 @dataclasses.dataclass(frozen=True)
@@ -12,6 +13,8 @@ class Request:
     forgoes_vectors: bool = False  # The shot may blur by itself, so nothing may drift.
     variants: list = ()  # Each is "SET=VARIANT" or "/PRIM{SET=VARIANT}".
     camera: str = ""  # A prim's path.
+    passes: Sequence[str] = ()  # Each is the name or the path of a RenderPass, and gives a shot.
+    settings: str = ""  # Likewise, of the RenderSettings for all the shots.
     memory: int = 1 << 30  # Above this many resident bytes, payloads that have been read are unloaded.
     threads: int = 1  # So many processes may share the walk.
     scratch: str = ""  # An empty folder, if Ferry keeps memos. Geometry is then spooled there.

@@ -1,5 +1,6 @@
-"""The whole translation: the scene's records first, and then its shot."""
+"""The whole translation: the scene's records first, and then its shots."""
 
+import copy
 import json
 import pathlib
 
@@ -18,9 +19,10 @@ from shot.camera import Framing
 from shot.early_shutter import EarlyShutter
 from shot.lasting_names import give_lasting_names
 from shot.lights import place_lights
+from shot.linking import ObjectLists
 from shot.namesakes import Namesakes
+from shot.passes import Pass, chosen_passes, refuse_together
 from shot.roster import Roster
-from shot.settings import RenderSettings
 from shot.visibility import object_settings
 from stream import blaming
 from world import World
@@ -45,8 +47,8 @@ def translate(request, stream):
     _prepare_library()
     stage = Stage(request, stream)
     context = Context(stage, stream, request)
-    with blaming("its render settings"):
-        settings = RenderSettings(context)
+    passes = chosen_passes(context)
+    settings = passes[0].settings
     context.renders_in_acescg = settings.shot_keys.get("color_space") == "acescg"
     framing = Framing(context, request.camera, settings.purposes)
     context.shutter = EarlyShutter(context, settings)
@@ -60,41 +62,66 @@ def translate(request, stream):
     if request.fetches:
         stream.write("shot")
         return
+    _write_shots(world, passes)
 
+
+def _write_shots(world: World, passes: list[Pass]) -> None:
+    """One for each pass, once the world has been read."""
+    context, stage, writer = world.context, world.context.stage, world.writer
     with blaming("its render settings"):
-        settings = settings.or_those_at(next(iter(world.settings_met), None))
-    settings.warn_of_others(world.settings_met)
-    framing.choose(settings)
+        final = {early: early.or_those_at(next(iter(world.settings_met), None)) for early in dict.fromkeys(one.settings for one in passes)}
+    framings = {settings: copy.copy(world.framing) for settings in final.values()}
+    for one in passes:
+        one.settings = final[one.settings]
+    for settings, framing in framings.items():
+        settings.warn_of_others(world.settings_met)
+        framing.choose(settings)
     lights, files, light_shapes = place_lights(context, writer.world.lights, writer.objects)
-    settings.warn_of_empty_groups(lights)
-    shot = (
-        settings.shot_keys | framing.shot_keys() | {"lights": lights, "materials": list(context.findings.overrides.values())}
-    )
-    shot["objects"] = object_settings(context, {name: one.visibility for name, one in writer.objects.items()})
+    shots = {}
+    for settings, framing in framings.items():
+        settings.warn_of_empty_groups(lights)
+        shots[settings] = settings.shot_keys | framing.shot_keys()
+    materials = list(context.findings.overrides.values())
+    objects = object_settings(context, {name: one.visibility for name, one in writer.objects.items()})
     with blaming("its render settings"):
-        settings.check_controls()
+        for settings in framings:
+            settings.check_controls()
     stage.report_complaints("/")
     stage.check_files()
     if stage.is_animated or not writer.world.lights:
         world.roster.add_hidden()
-        give_lasting_names(context, settings, lights, world.roster.unseen_holders)
-    has_lighting = context.findings.has_lighting or bool(writer.world.lights)
+        give_lasting_names(context, passes[0].settings, lights, world.roster.unseen_holders)
     stage.variants.check_all_were_found()
-    if framing.reconsider(world.roster.cameras):
-        shot |= framing.shot_keys()
-    context.shutter.confirm(framing.shutter())
-    refuse_what_waited(context, is_defocused=bool(shot["camera"].get("lens_radius")))
-    if stage.is_animated:
-        shot |= framing.shutter_keys()
-    has_lighting |= context.findings.has_lamp and stage.is_animated and framing.has_camera
-    stream.write(
-        "shot",
-        shot=json.dumps(shot),
-        files=files,
-        light_shapes=light_shapes,
-        light_paths=settings.light_paths,
-        has_camera=framing.has_camera,
-        is_dark_on_purpose=has_lighting or "default" not in settings.purposes,
-        is_animated=stage.is_animated,
-        **({"units": world.memos.units, "units_read": world.memos.units - world.memos.replayed} if world.memos else {}),
-    )
+    for settings, framing in framings.items():
+        if framing.reconsider(world.roster.cameras):
+            shots[settings] |= framing.shot_keys()
+    shutter = framings[passes[0].settings].shutter()
+    context.shutter.confirm(shutter)
+    for other in passes[1:]:
+        if (stage.is_animated or context.findings.uses_shutter) and framings[other.settings].shutter() != shutter:
+            refuse_together(passes[0], other, "shutter")
+    is_defocused = any(shot["camera"].get("lens_radius") for shot in shots.values())
+    refuse_what_waited(context, is_defocused, {light["name"] for light in lights})
+    lists = ObjectLists(context, writer.objects) if context.request.passes else None
+
+    def fields_of(one: Pass) -> dict[str, object]:
+        settings, framing = one.settings, framings[one.settings]
+        with blaming(f"the pass {one.name}"):
+            own, shapes = one.narrow(lights, light_shapes, lists)
+        shot = shots[settings] | own | {"materials": materials, "objects": own["objects"] + objects}
+        has_lighting = context.findings.has_lighting or bool(writer.world.lights)
+        has_lighting |= context.findings.has_lamp and stage.is_animated and framing.has_camera
+        return {
+            "shot": json.dumps(shot | (framing.shutter_keys() if stage.is_animated else {})),
+            "light_shapes": shapes,
+            "light_paths": settings.light_paths,
+            "products": settings.product_names(),
+            "has_camera": framing.has_camera,
+            "is_dark_on_purpose": has_lighting or "default" not in settings.purposes,
+        }
+
+    first, *later = map(fields_of, passes)
+    if lists:
+        stage.check_files()  # An expression may have loaded payloads.
+    counts = {"units": world.memos.units, "units_read": world.memos.units - world.memos.replayed} if world.memos else {}
+    context.stream.write("shot", **first, later_passes=later, files=files, is_animated=stage.is_animated, **counts)

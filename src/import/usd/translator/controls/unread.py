@@ -155,14 +155,16 @@ def refuse_own_controls(context: Context, prim: Usd.Prim, subject: str, read: Co
         refuse_unread(context, prim, controls, read, [subject, *((BLURRED, MOVING) if _may_move(prim) else ())])
 
 
-def refuse_what_waited(context: Context, is_defocused: bool) -> None:
-    """Once the whole stage has been read, refuses the controls that have turned out to have something to act on."""
+def refuse_what_waited(context: Context, is_defocused: bool, lights: Collection[str]) -> None:
+    """Once the whole stage has been read, refuses the controls that have turned out to have something to act on.
+    `lights` has the names of the shot's. Any other light is baked as a glow, which no shot can take away."""
     subjects = context.findings.subjects | ({DEFOCUSED} if is_defocused else set()) | ({BLURRED} if context.findings.uses_shutter else set())
     for subject, refusal in context.waiting_refusals:
         if subject in subjects and (subject not in MOTIONS or context.shutter().is_open):
             context.stream.unsupported(*refusal)
         elif subject == VOLUME and awaited_by(refusal.name) == VOLUME:  # A shot may add fog.
-            context.stream.unsupported(*refusal, is_only_in_fog=True)
+            is_baked = refusal.kind == KINDS[LIGHT] and refusal.place not in lights
+            context.stream.unsupported(*refusal._replace(place="the mesh light " * is_baked + refusal.place), is_only_in_fog=True)
 
 
 def _may_move(prim: Usd.Prim) -> bool:

@@ -39,6 +39,7 @@ class Framing:
         self._asked_for = asked_for
         if asked_for and not (Sdf.Path.IsValidPathString(asked_for) and asked_for.startswith("/")):
             raise StageError(f"--camera {asked_for}: give a prim's whole path, such as /World/camera")
+        self._spares_offered: frozenset[str] = frozenset()
         self._ranks = {}  # By a prim's path, those of its children's names.
         # A hidden camera counts, unless it is in a payload: most tools hide their cameras.
         if first := first_camera_under(context.stage.usd.GetPseudoRoot(), enters_payloads=True):
@@ -100,8 +101,9 @@ class Framing:
         before = self._path
         self._offer_under(paths, is_spare=False)
         if not self.has_own_camera:
-            self._offer_under(self._context.findings.spare_cameras, is_spare=True)
-            self._context.findings.spare_cameras.clear()
+            spares = frozenset(self._context.findings.spare_cameras)
+            self._offer_under(spares - self._spares_offered, is_spare=True)
+            self._spares_offered = spares
         return self._path != before
 
     def _offer_under(self, paths: Iterable[str], is_spare: bool) -> None:

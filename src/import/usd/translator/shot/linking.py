@@ -49,7 +49,7 @@ def _searched_by(expression: Sdf.PathExpression) -> set[Sdf.Path]:
 
 
 class Link:
-    """One collection of one light. It outlives the payload that the light is in."""
+    """One collection of a light or of a render pass. It outlives the payload that its prim is in."""
 
     def __init__(self, stage, light, name):
         self.light = light.GetPath()
@@ -127,7 +127,8 @@ class ObjectLists:
             self._by_key[link.key] = self._list(link)
         return self._by_key[link.key]
 
-    def _list(self, link):
+    def exceptions_to(self, link: Link) -> list[str]:
+        """The objects that it leaves out if it starts from all, and otherwise those that it has."""
         usual, self._tries = link.starts_from_all, 0
         inner_rules = collections.defaultdict(list)
         for path in filter(Sdf.Path.IsPrimPath, link.subjects or () if link.is_expression else link.rules):
@@ -137,6 +138,10 @@ class ObjectLists:
         unusual = [name for name, one in candidates if self._includes(link, one, inner_rules) != usual]
         if self._tries > MOST_NESTED_PRIMS:
             self._refuse(link, f"its {link.name} has a pattern that is tried on only {MOST_NESTED_PRIMS} prims within nested instances")
+        return unusual
+
+    def _list(self, link):
+        usual, unusual = link.starts_from_all, self.exceptions_to(link)
         member_count = len(self._objects) - len(unusual) if usual else len(unusual)
         if member_count == len(self._objects) and link.has_fog:
             return None

@@ -13,6 +13,7 @@ from shot.effort import effort_keys
 from shot.lights import group_name
 from shot.output_controls import check_file_options, is_deep
 from shot.own_depths import deepened
+from shot.product_names import name_of_product
 from shot.render_vars import ALWAYS_THERE, layers_of
 
 # All products share one image, so they must agree in these and in their camera.
@@ -33,11 +34,12 @@ ARNOLD_REC709 = ("linear", "sRGB")
 
 
 class RenderSettings:
-    """Those that the stage names, or else its first. Their first flat product overrules them."""
+    """Those at a path, or those that the stage names, or else its first. Their first flat product overrules them."""
 
     def __init__(self, context, path=None):
         self._context = context
         self._arnold_options = None
+        self._were_chosen = bool(path)
         self._settings = self._find(path)
         self._options = self._settings or self._arnold_options
         products = self._flat_products()
@@ -64,11 +66,20 @@ class RenderSettings:
         """The depths are final only once the whole stage has been read."""
         return deepened(self._keys, self._context.findings.depths)
 
+    @property
+    def terms_of_reading(self) -> dict[str, object]:
+        """All that they decide about the walk, but for the shutter."""
+        return {"includedPurposes": sorted(self.purposes), "materialBindingPurposes": self.binding_purposes, "colour space": self._space == ACESCG}
+
+    def product_names(self) -> list[str]:
+        return list(dict.fromkeys(filter(None, (name_of_product(self._context, product) for product in self._products))))
+
     def or_those_at(self, path):
         """For a stage whose settings may be in a payload, where they are met too late to choose what is drawn."""
         if self._prims or not path:
             return self
         late = RenderSettings(self._context, path)
+        late._were_chosen = False
         text = "settings in a payload {}, unless renderSettingsPrimPath names them"
         if (late.purposes, late.binding_purposes) != (self.purposes, self.binding_purposes):
             self._context.stream.unsupported(path, "visibility", text.format("do not choose purposes"))
@@ -100,8 +111,8 @@ class RenderSettings:
     def warn_of_others(self, met: list[Sdf.Path]) -> None:
         """Says which settings are used, if the stage has several and names none. `met` has those that the walk has met."""
         others = [str(path) for path in met if self._settings and path != self._settings.GetPath()]
-        if others and not self._context.stage.usd.GetMetadata("renderSettingsPrimPath"):
-            text = f"these render settings are used, since they are the first; name {others[0]} or any others in renderSettingsPrimPath"
+        if others and not self._were_chosen and not self._context.stage.usd.GetMetadata("renderSettingsPrimPath"):
+            text = f"these render settings are used, since they are the first; name {others[0]} or any others in renderSettingsPrimPath, or with --settings"
             self._context.warn(self._settings, text)
 
     def camera(self) -> Sdf.Path | None:

@@ -1,4 +1,4 @@
-#include "scene/name_pattern.h"
+#include "base/name_pattern.h"
 
 #include <optional>
 
@@ -27,6 +27,16 @@ std::string NamePattern::escaped(std::string_view name) {
     text += letter;
   }
   return text;
+}
+
+NamePattern NamePattern::under() const {
+  NamePattern inner = *this;
+  if (symbols_.empty() || symbols_.back() != '/') {
+    if (!has_wildcards()) inner.prefix_ += '/';
+    inner.symbols_.push_back('/');
+  }
+  inner.symbols_.push_back(kAnyRun);
+  return inner;
 }
 
 // After a mismatch only the latest star needs to grow, since it can cover for any earlier one.

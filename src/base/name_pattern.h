@@ -14,6 +14,11 @@ class NamePattern {
   static std::string escaped(std::string_view name);
 
   bool matches(std::string_view name) const;
+  // The pattern of all that lies under the paths that this one matches. A pattern that matches no
+  // name itself stands for that.
+  NamePattern under() const;
+  // Whether it matches the name, or a path above it.
+  bool covers(std::string_view name) const { return matches(name) || under().matches(name); }
   bool matches_everything() const { return symbols_ == std::vector<int>{kAnyRun}; }
   bool has_wildcards() const { return prefix_.size() < symbols_.size(); }
   // All that comes before the first wildcard.

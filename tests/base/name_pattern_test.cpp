@@ -1,4 +1,4 @@
-#include "scene/name_pattern.h"
+#include "base/name_pattern.h"
 
 #include <fnmatch.h>
 #include <gtest/gtest.h>
