@@ -60,7 +60,8 @@ class Pass:
         seen = [fate for light, fate in zip(lights, fates, strict=True) if _is_a_seen_shape(light) and fate <= {"holdout"}]
         # The shapes of all lights are one object. If only some are matted, the camera looks through those.
         are_held_out = all(seen) if seen else self._acts_on_the_rest("holdout")
-        kept, idle, places = [], [], {}
+        kept: list[Keys] = []
+        idle, places = [], {}
         for place, (light, fate) in enumerate(zip(lights, fates, strict=True)):
             if "visible" in fate:
                 idle.append({key: light[key] for key in ("name", "id", "group") if key in light})
