@@ -153,7 +153,7 @@ inline size_t emitter_count(const AreaLight& light) {
   return image_of(light) != nullptr ? 2 * kImageCells * kImageCells : 1;
 }
 
-// Patterns of objects' names (scene/name_pattern.h). One that starts with '!' takes objects away,
+// Patterns of objects' names (base/name_pattern.h). One that starts with '!' takes objects away,
 // and the last that matches decides. If the first takes away, the list starts from every object.
 using ObjectPatterns = std::vector<std::string>;
 

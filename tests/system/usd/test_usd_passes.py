@@ -86,6 +86,7 @@ class Collections(PassTest):
             ),
             "e": (["uniform bool collection:cameraVisibility:includeRoot = 0", 'uniform pathExpression collection:cameraVisibility:membershipExpression = "/sky /fx// /flag"'], [{"name": name, "visible_to_camera": False} for name in ("/char", "/set")]),
             "f": ([], []),
+            "g": (["rel collection:prune:includes = </set>", "rel collection:prune:excludes = </set/wall>"], [{"name": "/set", "visible": False}]),
         }
         stage = self.front(SKY, *things(), card("flag", placed(translate=(0, 1, 0)), UNSEEN), *(render_pass(name, *body) for name, (body, _) in cases.items()))
         self.ferry("render", stage, *FILM, *options_for(*cases), "-o", "<pass>.exr")

@@ -57,6 +57,11 @@ class Fog(FrontTest):
         settings = prim("RenderSettings", "settings", "int arnold:global:GI_volume_samples = 0", "int arnold:global:GI_volume_depth = 2")
         self.assert_fails(self.render(self.stage("", settings)), "arnold:GI_volume_samples of the render settings")
 
+    def test_so_is_a_list_of_karmas_lobes_that_leaves_volumes_out(self):
+        stage = self.stage('string inputs:karma:light:contribs = "diffuse|reflect"')
+        self.assert_fails(self.render(stage), "karma:light:contribs of /lamp")
+        self.ferry(*self.render(stage, fog={}))
+
     def test_so_is_that_of_a_mesh_light_which_is_baked_as_a_glow(self):
         glow = prim("Cube", "glow", "float primvars:arnold:volume = 0", metadata='prepend apiSchemas = ["MeshLightAPI"]')
         self.assert_fails(self.render(self.stage("", glow)), "arnold:volume of the mesh light /glow")

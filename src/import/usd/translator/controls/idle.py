@@ -335,7 +335,7 @@ OF_UNKNOWN_CONTROLS = {
 # The controls of lights and of settings that act only on one subject, which the stage may lack altogether.
 WAITS_FOR = {
     VOLUME: "arnold:volume arnold:volume_samples arnold:cast_volumetric_shadows arnold:GI_volume_samples ri:light:msApprox cycles:light:use_scatter"
-    " arnold:visibility:volume",
+    " arnold:visibility:volume karma:light:contribs",
     GLASS: "arnold:transmission arnold:GI_transmission_samples arnold:dielectric_priorities ri:light:visibleInRefractionPath"
     " ri:light:cheapCaustics cycles:light:use_transmission arnold:visibility:specular_transmit",
     SUBSURFACE: "arnold:sss arnold:ignore_sss arnold:GI_sss_samples arnold:visibility:subsurface",

@@ -3,6 +3,8 @@
 import dataclasses
 from typing import Any
 
+from context import Refusal
+from controls.idle import VOLUME
 from shot.light_inputs import LightInputs
 from shot.visibility import karma_includes, karma_sets_apart
 
@@ -19,6 +21,7 @@ CAMERA_CONTROLS = (
 # MoonRay's choices, by name and by number. The third leaves it to the light's type.
 MOONRAYS_CHOICES = {"force off": 0, "force on": 1, "use default": None, 2: None}
 LARGEST_FACTOR = 1e6
+KARMA_LOBES = "karma:light:contribs"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -52,9 +55,12 @@ def visibility_of(get: LightInputs, is_seen_by_default: bool) -> Visibility:
         scale = max(get(name, 1) * get.control(f"arnold:{name}", 1), 0)
         return scale if is_on and karma_includes(lobes, karmas_lobe) else 0
 
-    lobes = get.control("karma:light:contribs", "*")
+    lobes = get.control(KARMA_LOBES, "*")
     if karma_sets_apart(lobes) and get("intensity", 1) > 0:
-        get.context.unsupported(get.prim, "lights", "its karma:light:contribs cannot set sss, volume or coat apart")
+        get.context.unsupported(get.prim, "lights", f"its {KARMA_LOBES} cannot set sss, volume or coat apart")
+    elif karma_includes(lobes, "diffuse") and not karma_includes(lobes, "volume") and get("intensity", 1) > 0:
+        refusal = Refusal(str(get.prim.GetPath()), "lights", f"its {KARMA_LOBES} leaves out volumes, which it lights all the same", KARMA_LOBES)
+        get.context.refuse_if_stage_has(VOLUME, refusal)
     has_shadows = get.control("arnold:shadow_density", 1) > 0 and get.control("arnold:cast_shadows", True)
     return Visibility(
         camera=_camera_factor(get, is_seen_by_default),

@@ -6,6 +6,7 @@ from typing import Any, NamedTuple
 from pxr import Sdf, Usd, UsdRender
 
 from composition.prim_types import RENDER_SCOPE
+from composition.stage import Stage
 from composition.targets import load_targets
 from context import Context
 from controls.idle import SETTINGS
@@ -38,6 +39,13 @@ RULES = (
 )
 
 
+class _Pruning(Link):
+    """A prim that is pruned takes all that is under it along."""
+
+    def includes(self, stage: Stage, path: Sdf.Path) -> bool:
+        return any(Link.includes(self, stage, above) for above in path.GetPrefixes())
+
+
 class Pass:
     """One with no prim stands for the stage as it is."""
 
@@ -45,7 +53,7 @@ class Pass:
         self._context = context
         self.name = prim.GetName() if prim else ""
         self.settings = settings
-        links = {rule: Link(context.stage, prim, rule.collection) for rule in RULES} if prim else {}
+        links = {rule: (_Pruning if rule.collection == "prune" else Link)(context.stage, prim, rule.collection) for rule in RULES} if prim else {}
         for link in links.values():
             if not link.is_expression and str(context.get(prim, f"collection:{link.name}:membershipExpression", "")):
                 context.warn(prim, f"USD ignores the expression of its {link.name}, which has rules too; clear those, and set includeRoot to false")
