@@ -1,7 +1,6 @@
 #include "worker/status/disk_health.h"
 
 #include <algorithm>
-#include <utility>
 
 #include "store/byte_stream.h"
 
@@ -119,10 +118,11 @@ void DiskHealth::note_probe(bool failed) {
 
 // Blobs and tiles share the disk, and each store verifies only itself when it finds damage.
 void DiskHealth::spread_distrust() {
-  if (std::exchange(tile_losses_, tiles_.losses()) != tiles_.losses())
-    context_.blobs.scrub_all_again();
+  if (tile_losses_ != tiles_.losses()) context_.blobs.scrub_all_again();
+  tile_losses_ = tiles_.losses();
   const uint64_t blob_losses = context_.blobs.losses();
-  if (std::exchange(blob_losses_, blob_losses) != blob_losses) tiles_.scrub(1ms);
+  if (blob_losses_ != blob_losses) tiles_.scrub(1ms);
+  blob_losses_ = blob_losses;
 }
 
 // The workers of a big farm may share a volume. If each always had a probe in its queue, they would
