@@ -26,6 +26,8 @@ namespace {
 
 constexpr uint64_t kMaxValues = uint64_t{1} << 32;
 constexpr uint32_t kRowsAtOnce = 64;
+// The lossy coder works in halves, and its error would make the brightest of those infinite.
+constexpr float kMostLossy = 32768;
 constexpr uint64_t kBytesInABand = 16 * kMegabyte;
 
 class MemoryOutput final : public Imf::OStream {
@@ -120,12 +122,21 @@ class ScanLines {
     const Imath::Box2i box = exr_box(rows, image.overscan);
     const Imf::ChannelList& channels = file.header().channels();
     std::map<std::string, std::vector<uint16_t>> halves;
+    std::map<std::string, std::vector<float>> limited;
+    const Imf::Compression compression = file.header().compression();
+    const bool is_lossy =
+        compression == Imf::DWAA_COMPRESSION || compression == Imf::DWAB_COMPRESSION;
     Imf::FrameBuffer buffer;
     for (auto channel = channels.begin(); channel != channels.end(); ++channel) {
+      const std::string_view name = channel.name();
       const std::vector<float>& all = image.channels.at(channel.name());
       FERRY_ASSERT(all.size() == image.window.area());
-      const std::span values =
-          std::span(all).subspan(image.place_of(rows.x0, rows.y0), rows.area());
+      std::span values = std::span(all).subspan(image.place_of(rows.x0, rows.y0), rows.area());
+      if (is_lossy && std::string_view("RGB").find(name.back()) != name.npos) {
+        std::vector<float>& own = limited[channel.name()];
+        for (const float value : values) own.push_back(clamp(value, -kMostLossy, kMostLossy));
+        values = own;
+      }
       const void* data = values.data();
       if (channel.channel().type == Imf::HALF) {
         std::vector<uint16_t>& own = halves[channel.name()];

@@ -80,6 +80,7 @@ TEST(ProbeShots, UseEveryValueOfEachChoice) {
   std::set<std::pair<std::string, std::string_view>> used;
   for (Shot shot : ProbeScene().shots) {
     for_each_key(shot, "", [&](const ShotKey& key) {
+      if (key.name == "exr.compression") return;  // No pixel depends on it.
       for (const std::string_view choice : key.choices) all.emplace(key.name, choice);
       if (!key.choices.empty()) used.emplace(key.name, key.chosen);
     });

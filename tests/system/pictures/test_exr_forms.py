@@ -82,6 +82,13 @@ class Forms(PictureTest):
             self.assertLess(abs(lossy["G"] - plain["G"]).mean(), 0.02 * plain["G"].mean())
             self.assertIn("channel R:", self.ferry("diff", "plain.exr", "lossy.exr", expect=1).stdout)
 
+    def test_a_lossy_compression_keeps_blinding_light_finite(self):
+        lights = [{"type": "sphere", "center": [0, 2, 0], "radius": 0.7, "radiance": 1e6}]
+        for halves in (False, True):
+            image = read_exr(self.rendered("a.exr", "--exr-compression", "dwaa", lights=lights, half_floats=halves))
+            self.assertTrue(numpy.isfinite(image.rgb).all())
+            self.assertGreater(image.rgb.max(), 3e4)
+
     def test_bad_forms_are_refused_before_anything_is_traced(self):
         render = ("render", self.scene, "--spp", 65536)
         for options, mention in (
