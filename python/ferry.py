@@ -136,7 +136,7 @@ class Farm:
 
         With `frames`, such as "1-24", the Job is a sequence, and the keys of `changes` are taken at each frame.
         The farm writes each file under its outputs as `write`, such as "sq10/beauty.####.exr", and may `denoise` it.
-        That is True, or the API's Denoising, such as {"draft": True}.
+        That is True, or the API's Denoising, such as {"draft": True, "layers": ["light_*"]}.
 
         `scene` is the name or id of one that the farm holds, and `shot` the name of one of its
         shots, by default the first. The farm lays `changes` over that as a shot file (docs/shots.md).

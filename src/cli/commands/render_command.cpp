@@ -145,7 +145,7 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   const uint64_t peak = peak_resident_bytes();
   const uint64_t loading_peak = peak > earlier_peak && !loading_bytes ? peak : 0;
   if (!loading_bytes) loading_bytes = loading_peak - min(loading_peak, before);
-  const uint64_t finishing = options.finishing.least_bytes(chosen.shot.window());
+  const uint64_t finishing = options.finishing.least_bytes(chosen.shot);
   reference.require_room_for(chosen.shot, loading_peak, finishing);
   Training training;
   if (uses_light_cache(chosen.shot))

@@ -43,6 +43,19 @@ void FinishingOptions::add_to(CLI::App& command) {
       .add_flag_callback("--denoise-draft", as_a_draft,
                          "Denoise in one pass: four times as fast, with a little more error")
       ->group(kGroup);
+  const auto with_layers = [this](const std::vector<std::string>& layers) {
+    denoise_ = true;
+    for (const std::string& layer : layers) denoising_.add_layers(as_plain_text(layer));
+  };
+  command
+      .add_option_function<std::vector<std::string>>(
+          "--denoise-layers", with_layers,
+          "Also denoise these light groups and expressions, and alpha, such as 'light_*,alpha' or "
+          "'*'. They still add up to the denoised beauty")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->type_name("LAYER,")
+      ->group(kGroup);
   add_view_options_to(command);
   add_name(command, "--ocio-space", ocio_.space,
            "Convert an EXR's colours to this space of the config");
@@ -122,8 +135,8 @@ void FinishingOptions::warn_unless_guided(const Image& image) const {
       "detail. Give --denoise to `ferry submit` too.\n");
 }
 
-uint64_t FinishingOptions::least_bytes(const PixelRect& window) const {
-  return denoise_ ? Denoiser::least_bytes(window) : 0;
+uint64_t FinishingOptions::least_bytes(const Shot& shot) const {
+  return denoise_ ? Denoiser::least_bytes(shot.window(), DenoisePlan::of(shot, denoising_)) : 0;
 }
 
 void FinishingOptions::write(Image& image, const Shot& shot, const std::string& path,

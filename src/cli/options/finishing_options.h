@@ -38,7 +38,7 @@ class FinishingOptions {
   // already. The denoiser keeps within `room`, if that is `least_bytes` or more.
   void write(Image& image, const Shot& shot, const std::string& path,
              uint64_t room = UINT64_MAX) const;
-  uint64_t least_bytes(const PixelRect& window) const;
+  uint64_t least_bytes(const Shot& shot) const;
 
  private:
   void shape(Shot& shot) const;
@@ -51,7 +51,8 @@ class FinishingOptions {
   // See journal/fireflies.md.
   bool denoise_ = false;
   // A draft takes a quarter of the time. It is off because it leaves 2 to 22% more error. Ask for
-  // it while lights are still being placed. See journal/denoising-on-the-farm.md.
+  // it while lights are still being placed (journal/denoising-on-the-farm.md). Each further layer
+  // takes a quarter more time, so name those that will be graded (journal/denoised-layers.md).
   pb::Denoising denoising_;
   // These show or convert an image as a studio's config does. They
   // are off, even if OCIO is set, so that a plain PNG needs no optional wheel. Give them to judge a

@@ -8,7 +8,7 @@
 namespace ferry {
 
 // Intel's Open Image Denoise, which is loaded at run time, so that Ferry builds and renders without
-// it. Its result is an estimate, and may differ between CPUs. It therefore goes into a layer of its
+// it. Its result is an estimate, and may differ between CPUs. It therefore goes into layers of its
 // own, and no other channel is changed.
 class Denoiser {
  public:
@@ -20,8 +20,8 @@ class Denoiser {
   // noise.
   static bool has_guides(const Image& image);
 
-  // What it takes for such an image, with the new layer, if it works in its smallest tiles.
-  static uint64_t least_bytes(const PixelRect& window);
+  // What it takes for such an image, with the new layers, if it works in its smallest tiles.
+  static uint64_t least_bytes(const PixelRect& window, const DenoisePlan& plan);
 
   // Adds the plan's layers. It uses as many threads as the caller may, and takes no more than
   // `room`, or than `least_bytes`. Throws Failure.
@@ -35,6 +35,7 @@ class Denoiser {
 
  private:
   struct Library;
+  class Session;
 
   explicit Denoiser(const std::filesystem::path& library);
 

@@ -15,7 +15,8 @@ const TILES_AT_ONCE = 16;
 const MOST_VAIN_ROUNDS = 2;
 const LONGEST_BLOCK_MS = 60000;
 const POLL_MS = 100;
-const DENOISED = ['B', 'G', 'R'].map((letter) => ({name: `denoised.${letter}`, bytes: 4}));
+
+const isDenoised = ({name}) => name.startsWith('denoised.');
 
 // The pixels that a block's result covers, and the tiles of which it therefore has a piece.
 function reachOf(block, grid) {
@@ -75,17 +76,18 @@ async function fetchPieces(job, grid, signal, onShare) {
 
 // The data of a plain tile, with the sum of its pieces as the layer `denoised`.
 async function withPieces(data, {x, y, width, height}, pieces, channels) {
-  const rows = await unpackRows(data, channels.filter(({name}) => !name.startsWith('denoised.')), width, height);
-  const sums = rows.map(() => DENOISED.map(() => new Float32Array(width)));
+  const rows = await unpackRows(data, channels.filter((one) => !isDenoised(one)), width, height);
+  const denoised = channels.filter(isDenoised).map(({name}) => ({name, bytes: 4}));
+  const sums = rows.map(() => denoised.map(() => new Float32Array(width)));
   for (const {reach, data: packed} of pieces.sort((one, other) => one.block - other.block)) {
     const [left, top] = [Math.max(0, reach.x0 - x), Math.max(0, reach.y0 - y)];
-    const piece = await unpackRows(packed, DENOISED, Math.min(width, reach.x1 - x) - left, Math.min(height, reach.y1 - y) - top);
-    piece.forEach((row, i) => DENOISED.forEach(({name}, channel) => {
+    const piece = await unpackRows(packed, denoised, Math.min(width, reach.x1 - x) - left, Math.min(height, reach.y1 - y) - top);
+    piece.forEach((row, i) => denoised.forEach(({name}, channel) => {
       new Float32Array(row.get(name).buffer).forEach((value, column) => { sums[top + i][channel][left + column] += value; });
     }));
   }
   const {bytes} = channels.find(({name}) => name === 'R');
-  rows.forEach((row, i) => DENOISED.forEach(({name}, channel) => row.set(name, rowOfFloats(sums[i][channel], bytes))));
+  rows.forEach((row, i) => denoised.forEach(({name}, channel) => row.set(name, rowOfFloats(sums[i][channel], bytes))));
   return packRows(rows, channels);
 }
 
@@ -93,7 +95,7 @@ async function withPieces(data, {x, y, width, height}, pieces, channels) {
 export async function downloadDenoised(job, grid, signal, onProgress) {
   const {header} = await fetchPart(`/v1/jobs/${job.job}/bands/0?most_rows=1`, signal, (holdup) => onProgress({share: 0, holdup}));
   makeTiled(header, TILE_SIDE);
-  addLayer(header, 'denoised');
+  addLayer(header, 'denoised', JSON.parse(job.bare_shot).transparent_sky ? 'RGBA' : 'RGB');
   const channels = channelsOf(header);
   const pieces = await fetchPieces(job, grid, signal, (share) => onProgress({share: share / 2}));
 

@@ -70,9 +70,9 @@ export function channelsOf(header) {
 }
 
 // Adds a layer of colour whose channels are like the beauty's.
-export function addLayer(header, layer) {
+export function addLayer(header, layer, letters) {
   const channels = channelRecords(header);
-  for (const name of 'RGB') channels.set(`${layer}.${name}`, channels.get(name));
+  for (const name of letters) channels.set(`${layer}.${name}`, channels.get(name));
   const records = [...channels.keys()].sort().flatMap((name) => [encode(`${name}\0`), channels.get(name)]);
   header.attributes.get('channels').value = concat([...records, [0]]);
 }

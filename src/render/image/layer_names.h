@@ -7,9 +7,11 @@ namespace ferry {
 // The name of the part of a file that has R, G, B and A.
 inline constexpr std::string_view kBeautyPart = "rgba";
 
+inline constexpr const char* kDenoisedAlpha = "denoised.A";
+
 // Such as `denoised_light_key`.
 inline std::string denoised_name_of(const std::string& layer) {
-  return std::string(kDenoisedLayer) + "_" + layer;
+  return std::string(kDenoisedLayer).append("_").append(layer);
 }
 
 // Every denoised layer counts as a part of the denoised beauty.

@@ -5,6 +5,7 @@
 
 #include "base/error.h"
 #include "base/texel_image.h"
+#include "render/image/layer_names.h"
 #include "render/image/tone_map.h"
 
 namespace ferry {
@@ -16,8 +17,12 @@ uint8_t code_of(float value) {
   return value > 0 ? static_cast<uint8_t>(std::rint(min(value, 1.0f) * kWhiteCode)) : 0;
 }
 
+const std::vector<float>& alpha_to_show(const Image& image) {
+  return image.channels.at(image.channels.contains(kDenoisedAlpha) ? kDenoisedAlpha : "A");
+}
+
 Bytes codes_of(const Image& image, const DisplaySignal& signal) {
-  const std::vector<float>& alpha = image.channels.at("A");
+  const std::vector<float>& alpha = alpha_to_show(image);
   Bytes codes;
   codes.reserve(4 * alpha.size());
   for (size_t i = 0; i < alpha.size(); ++i) {
@@ -35,7 +40,7 @@ std::vector<Rgb> light_to_show(const Image& image) {
   std::vector<Rgb> light =
       image.colors(image.channels.contains(denoised[0]) ? denoised : color_channels(""));
   if (!image.has_transparent_sky) return light;
-  const std::vector<float>& alpha = image.channels.at("A");
+  const std::vector<float>& alpha = alpha_to_show(image);
   for (size_t i = 0; i < light.size(); ++i) light[i] = alpha[i] > 0 ? light[i] / alpha[i] : Rgb{};
   return light;
 }
