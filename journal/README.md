@@ -205,6 +205,7 @@ the commits that it cites.
 | [stage-effort](stage-effort.md) | What do a stage's depths for each lobe, and its samples, mean to a renderer with one limit and one count? | The least numbers that give every path and as many rays as the stage asks for. | Five glass cubes showed 0.13 of the sky, and should show 0.95 |
 | [stage-units](stage-units.md) | How is a stage divided, so that an edit need not read all of it? | Into payloads and runs of siblings, each with its findings and a key. | A light's edit changes 1 key of 703 |
 | [streaming-bake](streaming-bake.md) | How is a scene larger than memory baked? | Cells are divided on disk, and each task waits for its memory. | 40 M triangles in 82 MB |
+| [studio-usd](studio-usd.md) | How do a studio's resolver and file formats load, and what then keeps a memo true? | The translator runs in the studio's Python, and every name is resolved again at each push. | 10 kinds of name are each republished in a test |
 | [switches-and-idle-controls](switches-and-idle-controls.md) | When is a control only a measure of effort, or without effect? | That depends on its value and on what the whole stage has, and `--allow` takes its name. | - |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
@@ -219,6 +220,7 @@ the commits that it cites.
 
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
+| [blender-add-on](blender-add-on.md) | How does Blender render on the farm? | A plain render engine exports each frame as USD, and runs `ferry submit`. | - |
 | [build-and-bundle](build-and-bundle.md) | How does Ferry run with nothing installed? | A static launcher starts the bundled loader. | - |
 | [bulk-data](bulk-data.md) | How do images and uploads avoid the leader's loop? | Through a gateway on every coordinator. | A 4K fetch takes 0.04 s of that loop, down from 0.21 |
 | [client](client.md) † | How does a client get past a frozen coordinator? | It probes on a second connection, and tries each coordinator briefly at its start. | 0.23 s, down from 3.0 |
@@ -227,6 +229,7 @@ the commits that it cites.
 | [display](display.md) | How is a slow viewer kept from slowing the render? | A thread keeps its own copy, and a set of stale tiles. | No cost to the workers that could be measured |
 | [exr-output](exr-output.md) | How soon after the last sample is the file written? | Keepers compress tiles, and the client appends them during the frame. | 0.05 to 0.07 s added to a 4K frame on a local farm |
 | [going-back](going-back.md) | What does an earlier release do with a farm that a later one has led? | It exits before it changes anything. Going back means restoring a backup. | Three special cases for old programs are gone |
+| [hydra-delegate](hydra-delegate.md) | How does a lighter see the farm's picture in their own viewer, with one translator? | The delegate sends the host's unsaved layers, and the translator opens the published stage under them. | An edit costs the viewer 0.4 ms with 10 unsaved lights, and 20 ms with 1,000 |
 | [light-paths](light-paths.md) | How does a ray that stands for several lobes follow a light path expression? | Two states for each channel, and chance after the first division. | Every partition adds up to an unchanged beauty |
 | [live-files-and-unsaved-work](live-files-and-unsaved-work.md) | How does `ferry live` learn that any file of its source has changed, and lose no edit when it dies or the farm is silent? | It polls the list of files that sequences already keep, reads sources outside the session's lock, and writes each change to a locked hidden file. | Watching 5,000 files takes about 5% of a core, and keeping a change on disk about 1 ms. |
 | [live-lighting](live-lighting.md) | How does an edit reach the screen? | As a chain of ordinary jobs from coarse to fine, each of which supersedes the last. | 0.17 to 0.19 s at p95 on a local farm |

@@ -331,6 +331,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [What Ferry does not read of a .mtlx file passes in silence](materialx-unread-parts-pass.md)
 - [A volume's material in a .mtlx file is lost](materialx-volume-material-lost.md)
 - [A memo kept the name that an image's first user gave it](memo-keeps-first-label.md)
+- [A push kept an asset that a newer file had come to hide](memo-misses-an-ancestors-search.md)
 - [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
 - [A TGA file that starts at its right was mirrored](mirrored-tga.md)
 - [A missing value clip made its mesh vanish](missing-value-clip.md)
@@ -706,6 +707,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Damage that was found during a scrub did not have the disk verified again](damage-in-mid-scrub.md)
 - [A damaged page in the store could stop a job for good](damaged-page-beside-a-sound-one.md)
 - [One damaged ray could fail its job as too bright](damaged-ray-fails-job.md)
+- [A worker that found a damaged tile left its blobs to the slow patrol](damaged-tile-leaves-blobs-unread.md)
 - [A damaged ray could fail its job as a damaged scene](deep-errand-fails-job.md)
 - [A shot could ask for more bounces in hair and volumes than credit allows](deep-limits-unchecked.md)
 - [A stage was refused for the shutter of its default camera](default-cameras-shutter-is-refused.md)
