@@ -16,16 +16,14 @@ from local_farm import LocalFarm
 
 LIGHTS = {f"lamp{i}": {"type": "point", "position": [i, 900, 0], "intensity": 1e5, "group": f"g{i}"} for i in range(6)}
 LAYERS = "light_groups,diffuse,specular,emission,direct,indirect,depth,cryptomatte"
-FRAMES = {
-    "4K": ("--resolution", "3840x2160"),
-    "layers": ("--resolution", "1920x1080", "--shot", "groups.json", "--aovs", LAYERS),
-}
+FRAMES = {"4K": ("3840x2160",), "layers": ("1920x1080", "--shot", "groups.json", "--aovs", LAYERS)}
 
 
 def parse_options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
     add("cases", nargs="*", default=["4K:--denoise", "layers:--denoise"], metavar="4K|layers:OPTION:...")
+    add("--resolution", metavar="WxH", help="in place of each frame's own")
     add("--client-cores", type=int, default=8)
     add("--workers", type=int, default=24)
     add("--ferry", type=pathlib.Path, default=ROOT / "build/ferry")
@@ -36,6 +34,7 @@ class Trial:
     def __init__(self, options: argparse.Namespace, folder: pathlib.Path) -> None:
         self.program = options.ferry.resolve()
         self.folder = folder
+        self.resolution = options.resolution
 
     def ferry(self, *arguments: object) -> None:
         environment = os.environ | {"FERRY_FARM": "farm/farm.json"}
@@ -63,7 +62,9 @@ class Trial:
 
     def measure(self, case: str) -> None:
         frame, *finishing = case.split(":")
-        wall, cpu, stats = self.fetch("submit", "harbor", *FRAMES[frame], "--spp", 4, "--bounces", 1, *finishing)
+        resolution, *layers = FRAMES[frame]
+        shot = ("--resolution", self.resolution or resolution, *layers, "--spp", 4, "--bounces", 1)
+        wall, cpu, stats = self.fetch("submit", "harbor", *shot, *finishing)
         again, cpu_again, _ = self.fetch("wait", stats["job"], *finishing)
         first = f"{wall:.2f} s, {wall - stats['done_s']:.2f} after the last sample, {cpu}"
         print(f"{case}: {first}; again {again:.2f} s, {cpu_again}", flush=True)
@@ -77,7 +78,7 @@ def main(options: argparse.Namespace, folder: pathlib.Path) -> None:
     with LocalFarm(trial.program, folder / "farm") as farm:
         os.sched_setaffinity(0, cores[options.client_cores :] or cores)
         farm.up("--workers", options.workers, "--worker-memory", "1GB")
-        os.sched_setaffinity(0, cores[: options.client_cores])
+        os.sched_setaffinity(0, cores[: options.client_cores] or cores)
         trial.ferry("push", "baked", "--name", "harbor")
         trial.ferry("submit", "harbor", "--spp", 1)
         for case in options.cases:

@@ -52,7 +52,7 @@ class FinishingOptions {
   bool denoise_ = false;
   // A draft takes a quarter of the time. It is off because it leaves 2 to 22% more error. Ask for
   // it while lights are still being placed (journal/denoising-on-the-farm.md). Each further layer
-  // takes a quarter more time, so name those that will be graded (journal/denoised-layers.md).
+  // takes a third more time, so name those that will be graded (journal/denoised-layers.md).
   pb::Denoising denoising_;
   // These show or convert an image as a studio's config does. They
   // are off, even if OCIO is set, so that a plain PNG needs no optional wheel. Give them to judge a
