@@ -6,6 +6,8 @@
 #include <ImfPartType.h>
 #include <ImfVersion.h>
 
+#include <functional>
+
 #include "base/error.h"
 #include "base/system/file.h"
 #include "render/image/exr_header.h"

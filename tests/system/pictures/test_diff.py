@@ -30,6 +30,7 @@ class Diff(FerryTest):
             specs = [OpenImageIO.ImageSpec(8, 8, 1, kind.replace("32", "")) for _ in range(count)]
             for number, spec in enumerate(specs):
                 spec.attribute("name", f"part{number}")
+                spec.x = number
             path = str(self.folder / name)
             file = OpenImageIO.ImageOutput.create(path)
             file.open(path, specs)
@@ -39,7 +40,7 @@ class Diff(FerryTest):
             file.close()
             return ["diff", name, name]
 
-        self.assert_fails(save_parts("parts.exr", "float32", 2), "parts.exr", "2 parts")
+        self.assert_fails(save_parts("parts.exr", "float32", 2), "parts.exr", "different data windows")
         self.assert_fails(save_parts("ids.exr", "uint32", 1), "ids.exr", "integers")
 
     def test_one_bit_of_the_last_pixel_differs(self):
