@@ -27,6 +27,7 @@ constexpr std::string_view kExamples[] = {
     "ferry shot kitchen --materials > clay.json",
     "ferry render harbor --shot waterfront --resolution 960x540 --spp 16 -o draft.png",
     "ferry render kitchen --shot night.json --aovs albedo,normal -o night.exr",
+    "ferry layer shot.usd --shot dusk.json -o dusk.usda",
     "ferry diff one.exr many.exr",
 
     "ferry push kitchen.gltf --name kitchen",

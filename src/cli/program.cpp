@@ -97,7 +97,7 @@ void define_program(CLI::App& program) {
   set_up_help(program);
   add_group(program, "For artists, on one machine",
             {add_bake_command, add_generate_command, add_info_command, add_shot_command,
-             add_render_command, add_diff_command});
+             add_layer_command, add_render_command, add_diff_command});
   add_group(program, "For artists, on a farm",
             {add_submit_command, add_live_command, add_status_command, add_preview_command,
              add_wait_command, add_refine_command, add_explain_command, add_verify_command,

@@ -2,6 +2,7 @@
 
 #include "base/math/elementary.h"
 #include "geometry/slab.h"
+#include "import/exact_values.h"
 #include "shading/shot/up_axis.h"
 
 namespace ferry {
@@ -187,7 +188,7 @@ Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const s
                   fmt::format("{} has no geometry to render, so only its sky and lights can show",
                               imported.is_animated ? "a frame of the scene" : "the scene"));
   }
-  return shot;
+  return with_exact_values(std::move(shot), imported.exact_values, file);
 }
 
 }  // namespace ferry

@@ -51,7 +51,8 @@ struct ImportedShot {
   // The most that its emitters give at any of the roster's `glow_frames`, as EmissionMeter has it.
   // Importers leave it zero.
   double peak_glow = 0;
-  bool nests_glass = true;  // As in SceneIndex.
+  bool nests_glass = true;   // As in SceneIndex.
+  std::string exact_values;  // As in exact_values.h.
   // In a push of a stage: how many units it has, and how many of those had no memo that held.
   uint64_t units = 0;
   uint64_t units_read = 0;

@@ -24,6 +24,7 @@ void add_scenes_command(CLI::App& program);
 void add_remove_command(CLI::App& program);
 void add_submit_command(CLI::App& program);
 void add_live_command(CLI::App& program);
+void add_layer_command(CLI::App& program);
 void add_view_command(CLI::App& program);
 void add_refine_command(CLI::App& program);
 void add_wait_command(CLI::App& program);

@@ -220,9 +220,16 @@ std::optional<ImportedShot> pour_stream(const ReadBytes& read_bytes, const std::
                                         const Reply& reply,
                                         const std::shared_ptr<MemoExchange>& memos) {
   StreamReader reader(memory, sink, warnings, memos);
+  std::string exact_values;
   while (const std::optional<Record> record = Record::read(read_bytes, memory / 3, file)) {
-    if (record->kind() == "shot") return reader.finish(*record);
-    if (record->kind() == "question") {
+    if (record->kind() == "shot") {
+      ImportedShot shot = reader.finish(*record);
+      shot.exact_values = std::move(exact_values);
+      return shot;
+    }
+    if (record->kind() == "exact_values") {
+      exact_values = record->fields()["text"].text();
+    } else if (record->kind() == "question") {
       reply(memos ? memos->answer(record->fields()) : answer_to(record->fields()));
     } else {
       reader.take(*record);

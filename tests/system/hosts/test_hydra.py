@@ -92,6 +92,12 @@ class Usdrecord(HydraTest):
         first, second = (self.assert_is_of(f"out.{time}.exr", "saved.usda", "--time", time) for time in (1, 2))
         self.assertFalse(numpy.array_equal(first, second))
 
+    def test_a_shot_that_was_written_as_a_layer_keeps_its_bits(self):
+        self.write("dusk.json", json.dumps({"lights": {"bulb": {"type": "point", "position": [1, 1, 2], "intensity": 3, "exposure": 0.3}}}))
+        self.ferry("layer", "stage.usda", "--shot", "dusk.json", "-o", "dusk.usda")
+        self.usdrecord("dusk.usda", "out.exr")
+        self.assert_is_of("out.exr", "stage.usda", "--shot", "dusk.json")
+
     def test_it_fails_and_says_why(self):
         self.write_stage(prim("NurbsPatch", "patch"))
         self.assertRegex(self.usdrecord("stage.usda", "out.exr", expect=1), "(?s)Ferry has no picture.*/patch.*nurbs")

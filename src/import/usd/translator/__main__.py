@@ -26,6 +26,7 @@ def main():
     from request import Request
     from stream import NoRoom, StageError, Stream, blaming
     from translation import translate
+    from writing.layer import write_layer
 
     gc.set_threshold(50_000)  # Its default goes over the lists of a large stage again and again.
     # Ferry ends the translator, or closes its pipe, when it has no more use for it.
@@ -38,7 +39,8 @@ def main():
     stream = Stream(output)
     try:
         with blaming("cannot be read"):
-            translate(Request(**json.loads(sys.argv[1])), stream)
+            request = Request(**json.loads(sys.argv[1]))
+            (write_layer if request.task else translate)(request, stream)
     except StageError as error:
         note_failure(str(error))
         report_files(stream)

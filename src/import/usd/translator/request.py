@@ -16,6 +16,7 @@ class Request:
     threads: int = 1  # So many processes may share the walk.
     scratch: str = ""  # An empty folder, if Ferry keeps memos. Geometry is then spooled there.
     fetches: bool = False  # Ferry wants only the geometry whose digests the file "wanted" there lists.
+    task: str = ""  # A file that has a shot. Ferry then wants that as a layer, and no translation.
     # Adds a record of the kind "unit" after each unit's records, with the unit's key and what it needed. It is off
     # because Ferry has no use for those. Turn it on to see what an edit reads again. See journal/stage-units.md.
     lists_units: bool = False

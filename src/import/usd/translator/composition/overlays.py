@@ -10,6 +10,7 @@ from typing import Any
 from pxr import Ar, Sdf, Tf, Usd
 
 # It is a dictionary. `unsaved` may list layers whose content is that of the files in `copies`, and `muted` layers that are left out.
+# `exact` is as in ../../../exact_values.h.
 MARK = "ferry:overlay"
 OF_ONE_LAYER = {"subLayers", "subLayerOffsets", "customLayerData", "layerRelocates", "primOrder"}
 
@@ -41,6 +42,12 @@ def open_stage(file: str) -> Usd.Stage:
     stage = Usd.Stage.Open(root, _session_of(overlays, root), Usd.Stage.LoadNone)
     stage.MuteAndUnmuteLayers(muted, [])
     return stage
+
+
+def exact_values_of(stage: Usd.Stage) -> str:
+    """Those of the strongest overlay that was written from a shot."""
+    notes = (Sdf.Layer.Find(name).customLayerData[MARK] for name in stage.GetSessionLayer().subLayerPaths)
+    return next((str(note["exact"]) for note in notes if "exact" in note), "")
 
 
 def _notes_of(layer: Sdf.Layer | None) -> dict[str, Any] | None:

@@ -16,7 +16,7 @@ from composition.lost_layers import LostLayers
 from composition.materialx_layers import MaterialXLayers
 from composition.memory import MemoryLimit
 from composition.old_rigs import apply_missing_skel_bindings
-from composition.overlays import open_stage
+from composition.overlays import exact_values_of, open_stage
 from composition.packages import Packages
 from composition.prim_types import TypeTest
 from composition.sources import Sources
@@ -99,6 +99,8 @@ class Stage:
         self.instances_in_use = set()  # The paths of those whose own properties are targets.
         with blaming("cannot be opened"):
             self.usd = open_stage(_absolute(request.file))
+        if exact_values := exact_values_of(self.usd):
+            stream.write("exact_values", text=exact_values)
         bind_for_good(self.usd.GetPathResolverContext())
         self._sources = Sources(self.usd, self._materialx, request.lists_units or bool(request.scratch))
         self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)

@@ -17,6 +17,7 @@ from controls.idle import PATH_TRACERS
 
 # The limits are those of ../../../../shading/shot/shot.h.
 MOST = {"spp": 65536, "bounces": 255, "hair_bounces": 1024, "volume_bounces": 4096}
+OWN_KEYS = (*MOST, "clamp", "seed")  # Settings may give these as `ferry:spp` and so on, which overrules other renderers' numbers.
 UNCLAMPED = 1e10  # Renderers turn a clamp off with zero, or with a huge number.
 
 
@@ -175,4 +176,4 @@ def effort_keys(context: Context, settings: Usd.Prim, products: Prims) -> dict[s
         keys["clamp"] = clamp
     if "seed" in stated:
         keys["seed"] = int(max(-UNCLAMPED, next(filter(None, stated["seed"]), 0))) % 2**32
-    return keys
+    return keys | {key: value for key in OWN_KEYS if (value := context.get(settings, f"ferry:{key}")) is not None}
