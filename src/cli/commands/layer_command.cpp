@@ -105,6 +105,8 @@ void add_layer_command(CLI::App& program) {
   options->shot.add_to(command);
   command.get_option("--shot")->description("The shot file")->type_name("FILE.json")->required();
   add_import_options(command, options->import);
+  for (const char* choice : {"--pass", "--settings"})
+    command.remove_option(command.get_option(choice));
   options->farm.add_to(command);
   command.footer(
       "The layer renders the shot's very bits, or is not written. With --farm the stage is read "

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/math/elementary.h"
-#include "scene/name_pattern.h"
+#include "base/name_pattern.h"
 #include "shading/lights/light_groups.h"
 #include "shading/shot/shot_json.h"
 

@@ -92,6 +92,14 @@ class Usdrecord(HydraTest):
         first, second = (self.assert_is_of(f"out.{time}.exr", "saved.usda", "--time", time) for time in (1, 2))
         self.assertFalse(numpy.array_equal(first, second))
 
+    def test_it_shows_the_hosts_pass_and_settings(self):
+        settings = [prim("RenderSettings", name, f"uniform int2 resolution = (64, 32)\nuniform int ferry:bounces = {bounces}") for name, bounces in (("first", 1), ("second", 3))]
+        self.write_stage(*settings, prim("RenderPass", "clean", "rel renderSource = </second>\nrel collection:prune:includes = </set/card>"))
+        self.usdrecord("--renderSettingsPrimPath", "/second", "stage.usda", "out.exr")
+        whole = self.assert_is_of("out.exr", "stage.usda", "--settings", "/second")
+        self.usdrecord("--renderPassPrimPath", "/clean", "stage.usda", "out.exr")
+        self.assertFalse(numpy.array_equal(whole, self.assert_is_of("out.exr", "stage.usda", "--pass", "/clean")))
+
     def test_a_shot_that_was_written_as_a_layer_keeps_its_bits(self):
         self.write("dusk.json", json.dumps({"lights": {"bulb": {"type": "point", "position": [1, 1, 2], "intensity": 3, "exposure": 0.3}}}))
         self.ferry("layer", "stage.usda", "--shot", "dusk.json", "-o", "dusk.usda")

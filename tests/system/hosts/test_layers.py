@@ -6,6 +6,7 @@ import re
 import shutil
 
 import numpy
+
 from farm import FarmTest
 from harness import ROOT, read_exr
 from test_usd_light_filters import FILTERED, lamp, renderman
