@@ -201,8 +201,8 @@ the commits that it cites.
 | [printed-shots](printed-shots.md) | How does a printed shot follow an animated file? | It has a checksum of each value, and those that still match follow the scene. | - |
 | [reading-usd-faster](reading-usd-faster.md) | How is a stage of many prims read quickly? | Forks of the translator report on stretches of it. | 50,000 meshes in 6.7 s, from 29 |
 | [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |
-| [shots-as-layers](shots-as-layers.md) | How does a layer render a shot's very bits, when USD rounds and rearranges its numbers? | The layer is plain USD that is read back and compared, with a note of the exact numbers that holds until it is edited. | - |
 | [render-passes](render-passes.md) | How do a stage's render passes share one reading, one lighting and one command? | Each pass is a shot of one scene, and a sequence of its own. | 12 readings of the stage for 36 files |
+| [shots-as-layers](shots-as-layers.md) | How does a layer render a shot's very bits, when USD rounds and rearranges its numbers? | The layer is plain USD that is read back and compared, with a note of the exact numbers that holds until it is edited. | - |
 | [stage-effort](stage-effort.md) | What do a stage's depths for each lobe, and its samples, mean to a renderer with one limit and one count? | The least numbers that give every path and as many rays as the stage asks for. | Five glass cubes showed 0.13 of the sky, and should show 0.95 |
 | [stage-units](stage-units.md) | How is a stage divided, so that an edit need not read all of it? | Into payloads and runs of siblings, each with its findings and a key. | A light's edit changes 1 key of 703 |
 | [streaming-bake](streaming-bake.md) | How is a scene larger than memory baked? | Cells are divided on disk, and each task waits for its memory. | 40 M triangles in 82 MB |
