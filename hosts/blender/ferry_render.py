@@ -26,6 +26,7 @@ WANTS_PREVIEWS = not bpy.app.background
 # Blender's own panels for these engines also suit Ferry, if they are of these tabs.
 LIKE_ENGINES = {"BLENDER_RENDER", "BLENDER_EEVEE_NEXT"}
 OWN_TAB = "render"
+DEFAULT_COLOR = (0.8, 0.8, 0.8)  # Blender's, for a surface with no material.
 RAYS = ("camera", "diffuse", "glossy", "transmission", "volume_scatter", "shadow")
 EXPORTED_WORLD_NODES = {"OUTPUT_WORLD", "BACKGROUND", "TEX_ENVIRONMENT", "MAPPING", "TEX_COORD", "REROUTE"}
 
@@ -118,6 +119,8 @@ class FerryEngine(bpy.types.RenderEngine):  # type: ignore[misc]
         width, height = self.resolution_x, self.resolution_y
         shot = {"resolution": [width, height], "spp": scene.ferry.samples, "bounces": scene.ferry.bounces, "transparent_sky": settings.film_transparent}
         shot["camera"] = _camera_of(scene) | {"pixel_aspect": settings.pixel_aspect_x / settings.pixel_aspect_y}
+        if not scene.world and all(thing.type != "LIGHT" for thing in _things_in(depsgraph)):
+            shot["lights"] = []  # Ferry would otherwise light it by itself.
         if settings.use_border:
             shares = numpy.array([settings.border_min_x, settings.border_min_y, settings.border_max_x, settings.border_max_y], numpy.float32)
             left, bottom, right, top = map(int, shares * numpy.array([width, height] * 2, numpy.float32))  # As Blender rounds them.
@@ -230,6 +233,17 @@ def _export(scene: Any, view_layer: Any, stage: pathlib.Path) -> None:
         )
     if outcome != {"FINISHED"} or not stage.exists():
         raise RuntimeError("Blender could not export the scene as USD")
+    _give_default_color(stage)
+
+
+def _give_default_color(file: pathlib.Path) -> None:
+    """All that has no material inherits it."""
+    from pxr import Sdf
+
+    layer = Sdf.Layer.FindOrOpen(str(file))
+    for root in layer.rootPrims:
+        Sdf.AttributeSpec(root, "primvars:displayColor", Sdf.ValueTypeNames.Color3fArray).default = [DEFAULT_COLOR]
+    layer.Save()
 
 
 def _camera_of(scene: Any) -> dict[str, Any]:
@@ -267,15 +281,51 @@ def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
         yield "motion", "motion blur"
     if depsgraph.view_layer.material_override:
         yield "materials", "the view layer's material override"
-    for thing in depsgraph.objects:
+    things = _things_in(depsgraph)
+    for thing in things:
+        if thing.light_linking.receiver_collection or thing.light_linking.blocker_collection:
+            yield "lights", f"the links of {thing.name}"
         if thing.type == "LIGHT":
-            if thing.light_linking.receiver_collection or thing.light_linking.blocker_collection:
-                yield "lights", f"the links of {thing.name}"
-        elif thing.is_holdout or thing.is_shadow_catcher or not all(getattr(thing, f"visible_{ray}") for ray in RAYS):
+            yield from (("lights", f"the {what} of {thing.name}") for what in _omissions_of_lamp(thing))
+        elif _is_set_apart(thing, depsgraph.view_layer):
             yield "visibility", f"the ray visibility, holdout or shadow catching of {thing.name}"
-    links = scene.world.node_tree.links if scene.world and scene.world.use_nodes else ()
-    for node in {link.from_node for link in links if link.from_node.type not in EXPORTED_WORLD_NODES}:
+    surfaces = (thing for thing in things if thing.type != "VOLUME")
+    for material in dict.fromkeys(slot.material for thing in surfaces for slot in thing.material_slots):
+        for link in _links_of(material):
+            if link.from_node.type == "HOLDOUT":
+                yield "visibility", f"the holdout in the material {material.name}"
+            if link.to_socket.name == "Volume":
+                yield "volumes", f"the volume of the material {material.name}"
+    for node in {link.from_node for link in _links_of(scene.world) if link.from_node.type not in EXPORTED_WORLD_NODES}:
         yield "lights", f"the world's node {node.name}"
+    if (seen := getattr(scene.world, "cycles_visibility", None)) and not all(getattr(seen, ray, True) for ray in (*RAYS, "scatter")):
+        yield "lights", "the world's ray visibility"
+
+
+def _things_in(depsgraph: Any) -> list[Any]:
+    """Each object that is drawn, by itself or in an instance, and each that makes instances."""
+    shown = (thing for one in depsgraph.object_instances for thing in (one.object, one.parent) if thing)
+    return list(dict.fromkeys(thing.original for thing in shown))
+
+
+def _links_of(owner: Any) -> list[Any]:
+    return list(owner.node_tree.links) if owner and owner.use_nodes and owner.node_tree else []
+
+
+def _is_set_apart(thing: Any, view_layer: Any) -> bool:
+    """A view layer may say so of a whole collection."""
+    by_its_layer = thing.holdout_get(view_layer=view_layer) or thing.indirect_only_get(view_layer=view_layer)
+    return bool(by_its_layer or thing.is_holdout or thing.is_shadow_catcher or not all(getattr(thing, f"visible_{ray}") for ray in RAYS))
+
+
+def _omissions_of_lamp(thing: Any) -> Iterator[str]:
+    if not all(getattr(thing, f"visible_{ray}") for ray in RAYS if ray not in ("camera", "shadow")):
+        yield "ray visibility"
+    if getattr(thing.data, "spread", math.pi) < math.pi - 1e-3:
+        yield "spread"
+    for node in (link.from_node for link in _links_of(thing.data)):
+        if node.type != "EMISSION" or (*node.inputs["Color"].default_value[:3], node.inputs["Strength"].default_value) != (1, 1, 1, 1):
+            yield f"node {node.name}"
 
 
 def _panels() -> list[Any]:

@@ -164,6 +164,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A subdivided face of over 128 points came out lopsided](big-ngon-subdivides-lopsided.md)
 - [A PNG or JPEG sky from Blender 5.2 was too bright and pale](blender-5-sky-is-too-bright.md)
 - [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
+- [Blender's add-on rendered some everyday scenes wrongly, with no word](blender-add-on-drops-settings.md)
 - [Brushed metal from Blender was brushed across, and turned the wrong way](blender-anisotropy-turned.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
 - [Float images of a Blender that works in ACEScg had each other's spaces](blender-images-swap-their-spaces.md)

@@ -88,6 +88,43 @@ class Addon(FarmTest):
             self.assertRegex(said, f"(?s)refused: .*{refusal}")
         self.assertEqual([path.name for path in self.folder.glob("*.exr")], ["allowed.exr"])
 
+    def test_a_bare_floor_and_a_scene_with_no_light_are_as_in_cycles(self):
+        self.blender("""
+            bpy.data.objects["Plane"].data.materials.clear()
+            render("bare")
+            render("bare_cycles", "CYCLES")
+            scene.world = None
+            for thing in bpy.data.objects:
+                thing.hide_render = thing.type == "LIGHT"
+            render("dark")
+            """)
+        ours, theirs = (numpy.median(read_exr(self.folder / name).rgb) for name in ("bare.exr", "bare_cycles.exr"))
+        self.assertAlmostEqual(ours / theirs, 1, delta=0.1)
+        self.assertFalse(read_exr(self.folder / "dark.exr").rgb.any())
+
+    def test_each_thing_that_the_exporter_drops_is_named(self):
+        said = self.blender("""
+            import ferry_render
+            things, layers = bpy.data.objects, bpy.context.view_layer.layer_collection.children
+            for name, key in (("Plane", "holdout"), ("Sphere", "indirect_only"), ("Suzanne", "exclude")):
+                scene.collection.children.link(collection := bpy.data.collections.new(name))
+                scene.collection.objects.unlink(things[name])
+                collection.objects.link(things[name])
+                setattr(layers[name], key, True)
+            things["Suzanne"].visible_camera = False
+            bpy.ops.object.collection_instance_add(collection="Suzanne")
+            things["Point"].visible_diffuse, things["Area"].data.spread, things["Spot"].data.use_nodes = False, 0.6, True
+            things["Spot"].data.node_tree.nodes["Emission"].inputs["Strength"].default_value = 3
+            things["Sun"].data.use_nodes, scene.world.cycles_visibility.diffuse = True, False
+            tree = things["Sphere"].data.materials[0].node_tree
+            for kind, socket in (("ShaderNodeHoldout", "Surface"), ("ShaderNodeVolumePrincipled", "Volume")):
+                tree.links.new(tree.nodes.new(kind).outputs[0], tree.nodes["Material Output"].inputs[socket])
+            print("omitted:", list(ferry_render._omissions_of(bpy.context.evaluated_depsgraph_get())))
+            """).partition("omitted:")[2]
+        for mention in ("catching of Plane", "catching of Sphere", "catching of Suzanne", "visibility of Point", "spread of Area", "Emission of Spot", "world's ray", "holdout in", "volume of"):
+            self.assertIn(mention, said)
+        self.assertNotIn("Sun", said)
+
     def test_a_windows_render_shows_previews_and_a_stop_cancels_its_job(self):
         """The wheel has no window, so a thread and an engine's other methods stand in for those of one."""
         self.blender("""
