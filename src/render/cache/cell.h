@@ -11,15 +11,16 @@ namespace ferry {
 class CacheCell {
  public:
   static constexpr int kRanks = 4;
-  static constexpr int kBitsOfBins = 4;
 
   enum class Kind : uint8_t {
     kMatte,   // A surface that looks alike from all sides. It faces along its normal.
     kGlossy,  // A surface or a fibre that does not. It faces along the ray.
     kDeep,    // The inside of fur or of a volume. It faces no way.
     kOdds,    // A surface, for its LightOdds. In the training each bin is a cell of its own.
+    kPatch,   // No cube, but a square of the training's pixels, with all their paths.
   };
 
+  CacheCell() = default;
   explicit CacheCell(uint64_t key) : key_(key) {}
   // `cube` counts cubes of the finest rank, whose side is named by `scale`.
   CacheCell(uint32_t scale, std::array<int64_t, 3> cube, Kind kind, Vec3f facing,
@@ -29,28 +30,39 @@ class CacheCell {
       return static_cast<uint64_t>(cube[axis] >> 3) * odd;
     };
     const uint64_t block = scramble(part(0, 0x9e3779b97f4a7c15) + part(1, 0xc2b2ae3d27d4eb4f) +
-                                    part(2, 0xd6e8feb86659fd93) + scale);
+                                    part(2, 0xd6e8feb86659fd93) + scale +
+                                    (uint64_t{link_class} >> kBitsOfLinks << 32));
     key_ = block >> kBlock << kBlock | uint64_t{static_cast<uint8_t>(kind)} << kKind |
-           link_class % (1 << kFacing);
+           link_class % (1 << kBitsOfLinks) << kLinks;
     for (int axis = 0; axis < 3; ++axis)
       key_ |= (cube[axis] & 7) << (kCube + 3 * axis) | side(facing[axis]) << (kFacing + 2 * axis);
   }
 
+  static CacheCell of_patch(uint32_t column, uint32_t row) {
+    return {0, {int64_t{8} * column, int64_t{8} * row, 0}, Kind::kPatch, {}, 0};
+  }
+
   uint64_t key() const { return key_; }
-  // A range of keys is a range of these.
-  uint32_t place() const { return static_cast<uint32_t>(key_ >> 32); }
-  uint64_t block() const { return key_ >> kBlock; }
+  // The hash of its block. A range of keys is a range of these.
+  uint32_t place() const { return static_cast<uint32_t>(key_ >> kBlock); }
   int rank() const { return static_cast<int>(key_ >> kRank & 3); }
-  Kind kind() const { return static_cast<Kind>(key_ >> kKind & 3); }
+  Kind kind() const { return static_cast<Kind>(key_ >> kKind & 7); }
   // Two bits for each axis: 1 along it, 2 against it, and 0 across it.
   uint32_t facing() const { return key_ >> kFacing & 63; }
   static uint32_t opposite(uint32_t facing) { return (facing & 0x15) << 1 | (facing >> 1 & 0x15); }
   // Where its cube begins within its block.
   int offset(int axis) const { return static_cast<int>(key_ >> (kCube + 3 * axis) & 7); }
 
-  // Of a cell of odds, whose bins take the lowest bits of its class of links.
-  uint32_t bin() const { return key_ % (1 << kBitsOfBins); }
+  // Of a cell of odds.
+  uint32_t bin() const { return key_ % (1 << kLinks); }
   CacheCell with_bin(uint32_t bin) const { return CacheCell(key_ - this->bin() + bin); }
+
+  // Of any other. Paths that come from farther away look first at a higher rank, and *late* paths
+  // have fewer bounces left than most. Each sort has cells of its own.
+  int first_rank() const { return static_cast<int>(bin() % kRanks); }
+  CacheCell for_paths(int first_rank, bool are_late) const {
+    return with_bin(first_rank + (are_late ? kRanks : 0));
+  }
 
   // The cell of that rank which contains it.
   CacheCell at_rank(int rank) const {
@@ -60,14 +72,17 @@ class CacheCell {
   }
 
  private:
-  // The lowest bit of each field. The class of the object's light links is below them all.
-  static constexpr int kFacing = 12;
+  // Any higher bits of the class of the object's light links go into the block's hash.
+  static constexpr int kBitsOfLinks = 8;
+  // The lowest bit of each field. The bin is below them all.
+  static constexpr int kLinks = 4;
+  static constexpr int kFacing = kLinks + kBitsOfLinks;
   static constexpr int kKind = 18;
-  static constexpr int kCube = 20;
-  static constexpr int kRank = 29;
-  static constexpr int kBlock = 31;
+  static constexpr int kCube = 21;
+  static constexpr int kRank = 30;
+  static constexpr int kBlock = 32;
 
-  uint64_t key_;
+  uint64_t key_ = 0;
 };
 
 // Divides space into the finest cubes. They grow with their distance from the camera, in steps of

@@ -37,8 +37,10 @@ CellLayout::CellLayout(const Shot& training)
 void CellLayout::for_each_record(const TileSums& tile, const Visit& visit) const {
   FERRY_ASSERT(tile.channel_count() == film_.channel_count());
   std::array<Sum, kSlots + 3 * kMostSlots> sums{1};
-  for (size_t first = 0; first < tile.sums().size(); first += tile.channel_count()) {
-    const Sum* pixel = &tile.sums()[first];
+  const PixelRect rect = tile.rect();
+  CellSums patches(sums_per_cell());
+  for (uint32_t i = 0; i < rect.area(); ++i) {
+    const Sum* pixel = &tile.sums()[size_t{i} * tile.channel_count()];
     const Sum* cut = pixel + FilmLayout::kFirstOfCut;
     if (cut[0] == 0) continue;
     for (uint32_t channel = 0; channel < 3; ++channel) {
@@ -52,8 +54,16 @@ void CellLayout::for_each_record(const TileSums& tile, const Visit& visit) const
         sums[kSlots + 3 * slot + channel] = leading_bits(slot == 0 ? light - glow : light);
       }
     }
-    visit(CacheCell(static_cast<uint64_t>(cut[0])), {sums.data(), sums_per_cell()});
+    const CacheCell cell(static_cast<uint64_t>(cut[0]));
+    const std::span record(sums.data(), sums_per_cell());
+    visit(cell, record);
+    if (cell.kind() == CacheCell::Kind::kOdds) continue;
+    patches.add(CacheCell::of_patch((rect.x0 + i % rect.width()) / kPatchSide,
+                                    (rect.y0 + i / rect.width()) / kPatchSide),
+                record);
   }
+  patches.compact();
+  for (size_t row = 0; row < patches.size(); ++row) visit(patches.cell(row), patches.sums(row));
 }
 
 void CellSums::add(CacheCell cell, std::span<const Sum> sums) {

@@ -17,6 +17,7 @@ class CellLayout {
   static constexpr uint32_t kMostSlots = LightGroups::kMost + 1;
   static constexpr uint32_t kLeastPaths = 8;      // No cell of a table has had fewer.
   static constexpr uint32_t kPathsForAProbe = 4;  // See Cuts::probes.
+  static constexpr uint32_t kPatchSide = 16;      // In the training's pixels.
 
   explicit CellLayout(const Shot& training);
 
@@ -25,8 +26,9 @@ class CellLayout {
   uint32_t slots() const { return slots_; }
   uint32_t sums_per_cell() const { return kSlots + 3 * slots_; }
 
-  // Calls `visit` for each path of a finished tile that was cut. The sums keep only their leading
-  // bits, so that they are short on the wire.
+  // Calls `visit` for each path of a finished tile that was cut, and for each patch with the total
+  // of its paths in the tile. A path's sums keep only their leading bits, so that they are short on
+  // the wire.
   using Visit = std::function<void(CacheCell, std::span<const Sum>)>;
   void for_each_record(const TileSums& tile, const Visit& visit) const;
 

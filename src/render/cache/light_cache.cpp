@@ -11,6 +11,8 @@ constexpr double kLeastShareEnded = 1.0 / 3;
 // A path that ends deep within fur or a volume saves as much as this many that end at a surface.
 constexpr uint32_t kWorthOfADeepCut = 8;
 
+uint32_t patches_along(uint32_t pixels) { return divide_up(pixels, CellLayout::kPatchSide); }
+
 Rgb ratio(const Sum* light, const Sum* weight) {
   const auto of = [&](int i) {
     if (weight[i] == 0) return 0.0f;
@@ -22,7 +24,12 @@ Rgb ratio(const Sum* light, const Sum* weight) {
 }  // namespace
 
 LightCache::LightCache(const Shot& training, std::shared_ptr<const Bytes> bytes)
-    : bytes_(std::move(bytes)), header_(ByteReader(*bytes_).get<Header>()) {
+    : bytes_(std::move(bytes)),
+      header_(ByteReader(*bytes_).get<Header>()),
+      patches_{static_cast<float>(training.width) / CellLayout::kPatchSide,
+               static_cast<float>(training.height) / CellLayout::kPatchSide},
+      columns_(patches_along(training.width)),
+      rows_(patches_along(training.height)) {
   const CellLayout layout(training);
   groups_ = layout.groups();
   if (header_.format != Header{}.format || header_.slots != layout.slots() ||
@@ -37,12 +44,30 @@ LightCache::LightCache(const Shot& training, std::shared_ptr<const Bytes> bytes)
     for (uint32_t slot = 0; slot < header_.slots; ++slot) is_sound &= is_finite(entry.slot(slot));
     if (!is_sound) throw BadInput("the light cache has a light that is not finite");
   }
+  read_patches();
+}
+
+void LightCache::read_patches() {
+  light_about_.assign(size_t{columns_} * rows_, kInfinity);
+  for (uint32_t row = 0; row < rows_; ++row) {
+    for (uint32_t column = 0; column < columns_; ++column) {
+      const std::optional<Entry> patch = find(CacheCell::of_patch(column, row));
+      if (!patch || !patch->has_light()) continue;
+      const float light = max_component(patch->light());
+      for (uint32_t y = max(row, 1U) - 1; y < min(row + 2, rows_); ++y) {
+        for (uint32_t x = max(column, 1U) - 1; x < min(column + 2, columns_); ++x)
+          light_about_[y * columns_ + x] = min(light_about_[y * columns_ + x], light);
+      }
+    }
+  }
 }
 
 size_t LightCache::most_bytes(const Shot& training) {
+  // A path counts toward one cell, and toward each barred cell that contains that one.
   const size_t cells =
-      min<size_t>(kMostCells, training.light_cache_paths.value() / CellLayout::kLeastPaths);
-  return bytes_for(homes_for(cells), CellLayout(training).slots());
+      size_t{training.light_cache_paths.value()} / CellLayout::kLeastPaths * CacheCell::kRanks +
+      size_t{patches_along(training.width)} * patches_along(training.height);
+  return bytes_for(homes_for(min(cells, kMostCells)), CellLayout(training).slots());
 }
 
 LightCacheBuilder::LightCacheBuilder(const Shot& training)
@@ -64,7 +89,7 @@ void LightCacheBuilder::add(const CellSums& settled) {
       if (sums[CellLayout::kLight] == 0) continue;
       without_light = LightCache::kHasOdds | static_cast<uint64_t>(sums[CellLayout::kLight]);
     }
-    if (has_light)
+    if (has_light && cell.kind() != CacheCell::Kind::kPatch)
       ended_paths_ +=
           uint64_t{paths} * (cell.kind() == CacheCell::Kind::kDeep ? kWorthOfADeepCut : 1);
     rows_.push_back({scramble(cell.key()), paths, static_cast<uint32_t>(colors_.size())});

@@ -47,8 +47,30 @@ class LightCache {
   uint32_t groups() const { return groups_; }
   uint32_t slots() const { return header_.slots; }
 
+  // The mean light that the training found beyond its cuts, in the darkest of the nine patches
+  // about that place of the view, whose coordinates go from 0 to 1. It is infinite if none of them
+  // had enough paths.
+  float light_about(Vec2f place) const {
+    const auto patch = [](float share, float patches, uint32_t count) {
+      return min(static_cast<uint32_t>(clamp(share, 0.0f, 1.0f) * patches), count - 1);
+    };
+    return light_about_[patch(place.y, patches_.y, rows_) * columns_ +
+                        patch(place.x, patches_.x, columns_)];
+  }
+
   void prefetch(CacheCell cell) const {
-    __builtin_prefetch(start_of(home_of(scramble(cell.key()))));
+    __builtin_prefetch(start_of(home_of(scramble(cell.at_rank(cell.first_rank()).key()))));
+  }
+  // The entry in which a path ends, from its cell of the finest rank. It has a light.
+  std::optional<Entry> look_up(CacheCell cell) const {
+    int rank = cell.first_rank();
+    std::optional<Entry> entry = find(cell.at_rank(rank));
+    if (entry) {
+      while (entry && !entry->has_light() && rank > 0) entry = find(cell.at_rank(--rank));
+    } else {
+      while (!entry && rank + 1 < CacheCell::kRanks) entry = find(cell.at_rank(++rank));
+    }
+    return entry && entry->has_light() ? entry : std::nullopt;
   }
   std::optional<Entry> find(CacheCell cell) const {
     const uint64_t hash = scramble(cell.key());
@@ -65,7 +87,7 @@ class LightCache {
   using Color = SharedExponent<13>;
 
   struct Header {
-    uint32_t format = 1;
+    uint32_t format = 2;
     uint32_t training_paths = 0;
     uint32_t slots = 0;
     uint32_t homes = 0;  // There are kMostProbes more entries than this.
@@ -87,9 +109,15 @@ class LightCache {
     return bytes_->data() + sizeof(Header) + place * entry_bytes(header_.slots);
   }
 
+  void read_patches();
+
   std::shared_ptr<const Bytes> bytes_;
   Header header_;
   uint32_t groups_;
+  Vec2f patches_;  // Across the view and down it. The last may be a part of one.
+  uint32_t columns_;
+  uint32_t rows_;
+  std::vector<float> light_about_;
 };
 
 // Makes a table's bytes, which are the same for any order and division of the cells. It takes about

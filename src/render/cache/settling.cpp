@@ -1,6 +1,7 @@
 #include "render/cache/settling.h"
 
 #include <algorithm>
+#include <functional>
 
 #include "render/cache/light_odds.h"
 
@@ -11,16 +12,12 @@ namespace {
 constexpr uint32_t kLeastDeepPaths = 64;
 // A wall matters if one of its sides is this many times as bright as the other.
 constexpr double kContrastOfAWall = 4;
-// Many paths find little light even in a bright place, so a few prove nothing unless they are
-// black. The dark side is judged as if so many paths of the bright side were among its own.
+// Many paths find little light even in a bright place, so a few prove nothing. The dark side is
+// judged as if so many paths of the bright side were among its own.
 constexpr double kDoubt = 2;
 // A cube may have too little of a wall for any path to have hit it. So a face is taken to go on for
 // this many cubes.
 constexpr int kReachOfAFace = 2;
-
-// A surface is black if so many paths find this many times less light than others near it.
-constexpr double kLeastBlackPaths = 4;
-constexpr double kContrastOfBlack = 1000;
 
 double total_of(std::span<const Sum> sums, uint32_t first) {
   return static_cast<double>(sums[first] + sums[first + 1] + sums[first + 2]);
@@ -39,17 +36,12 @@ struct Finding {
     weight += other.weight;
     light += other.light;
   }
-  // Adds so many paths, of its own usual weight, that are as bright as the other's.
-  void add_like(const Finding& other, double count) {
-    const double more = weight * count / paths;
-    weight += more;
-    light += more * other.light / other.weight;
-  }
-  bool is_darker(const Finding& other, double times) const {
-    return light * times * other.weight < other.light * weight;
-  }
-  bool is_black_beside(const Finding& other) const {
-    return paths >= kLeastBlackPaths && is_darker(other, kContrastOfBlack);
+  // Whether it is the dark side of a wall that matters, and the other is the bright side.
+  bool is_far_darker(const Finding& other) const {
+    if (paths == 0 || other.weight == 0) return false;
+    const double bright = other.light / other.weight;
+    const double doubt = weight * kDoubt / paths;
+    return (light + doubt * bright) * kContrastOfAWall < (weight + doubt) * bright;
   }
 
   double paths = 0;
@@ -69,68 +61,32 @@ class Faces {
   }
 
   // Whether two faces that lie back to back run through the cell's cube, of which one is far the
-  // brighter, and the cell is neither.
+  // brighter, and the cell is neither. A matte cell's own light has no say: to bar the cells that
+  // happen to be dark would brighten the frame.
   bool have_a_wall_through(CacheCell cell) const {
-    std::array<Finding, 64> by_facing;
+    if (cell.kind() == CacheCell::Kind::kDeep) return false;
+    std::array<Finding, 64> near;
     for (const Face& face : faces_) {
-      const uint32_t facing = face.cell.facing();
-      if (face.is_near(cell, [&](int axis) { return (facing >> 2 * axis & 3) == 0; }))
-        by_facing[facing].add(face.finding);
+      if (face.runs_through(cell)) near[face.cell.facing()].add(face.finding);
     }
-    for (uint32_t bright = 0; bright < by_facing.size(); ++bright) {
+    for (uint32_t bright = 0; bright < near.size(); ++bright) {
       const uint32_t dark = CacheCell::opposite(bright);
       const bool is_own = cell.facing() == bright || cell.facing() == dark;
-      if ((is_own && cell.kind() == CacheCell::Kind::kMatte) || by_facing[dark].paths == 0)
-        continue;
-      const Finding& lit = by_facing[bright];
-      // One black path is common anywhere, but not if the whole block agrees with it.
-      if (by_facing[dark].is_black_beside(lit) || whole_[dark].is_darker(lit, kContrastOfBlack))
+      if (is_own && cell.kind() == CacheCell::Kind::kMatte) continue;
+      if (near[dark].is_far_darker(near[bright])) return true;
+      // A wide cell can be divided at little cost, so one path on either face is enough.
+      if (cell.rank() > 0 && near[dark].paths + near[bright].paths > 0 &&
+          whole_[dark].is_far_darker(whole_[bright]))
         return true;
-      Finding doubted = by_facing[dark];
-      if (lit.weight > 0) doubted.add_like(lit, kDoubt);
-      if (doubted.is_darker(lit, kContrastOfAWall)) return true;
-    }
-    return false;
-  }
-
-  // Whether the cell's own surface is all but black to one side, within its cube or just beyond.
-  // That shows a wall which no path has hit.
-  bool go_black_beside(CacheCell cell) const {
-    if (cell.kind() != CacheCell::Kind::kMatte) return false;
-    // To judge by the cell's own light would bar the lucky cells and keep the others, and so
-    // darken.
-    Finding around;
-    for (const Face& face : faces_) {
-      if (face.cell.facing() == cell.facing() && face.cell.key() != cell.key())
-        around.add(face.finding);
-    }
-    const auto begin_black = [&](const auto& slabs) {
-      Finding all;
-      return std::ranges::any_of(slabs, [&](const Finding& slab) {
-        all.add(slab);
-        return all.is_black_beside(around);
-      });
-    };
-    for (int axis = 0; axis < 3; ++axis) {
-      std::array<Finding, 1 << (CacheCell::kRanks - 1)> slabs;
-      for (const Face& face : faces_) {
-        if (face.cell.facing() == cell.facing() &&
-            face.is_near(cell, [&](int other) { return other == axis; }))
-          slabs[face.cell.offset(axis)].add(face.finding);
-      }
-      if (begin_black(slabs)) return true;
-      std::ranges::reverse(slabs);
-      if (begin_black(slabs)) return true;
     }
     return false;
   }
 
  private:
   struct Face {
-    // Whether it lies in the other cell's cube, once that is stretched along some axes.
-    bool is_near(CacheCell other, auto is_stretched) const {
+    bool runs_through(CacheCell other) const {
       for (int axis = 0; axis < 3; ++axis) {
-        const int margin = is_stretched(axis) ? kReachOfAFace : 0;
+        const int margin = (cell.facing() >> 2 * axis & 3) == 0 ? kReachOfAFace : 0;
         const int offset = cell.offset(axis) - other.offset(axis);
         if (offset < -margin || offset >= (1 << other.rank()) + margin) return false;
       }
@@ -167,28 +123,67 @@ size_t settle_odds(const CellSums& cells, size_t first, CellSums& settled) {
   return row;
 }
 
-void settle_block(CellSums cells, CellSums& settled) {
-  const Faces faces(cells);
-  std::vector<Sum> barred(cells.sums_per_cell());
-  for (int rank = 0; rank < CacheCell::kRanks; ++rank) {
-    CellSums left(cells.sums_per_cell());
-    for (size_t row = 0; row < cells.size(); ++row) {
-      const CacheCell cell = cells.cell(row);
-      const std::span<const Sum> sums = cells.sums(row);
-      const bool is_deep = cell.kind() == CacheCell::Kind::kDeep;
-      if (sums[CellLayout::kCount] < (is_deep ? kLeastDeepPaths : CellLayout::kLeastPaths)) {
-        if (rank + 1 < CacheCell::kRanks) left.add(cell.at_rank(rank + 1), sums);
-      } else if (!is_deep && (faces.have_a_wall_through(cell) || faces.go_black_beside(cell))) {
-        barred[CellLayout::kCount] = sums[CellLayout::kCount];
-        settled.add(cell, barred);
-      } else {
-        settled.add(cell, sums);
+// Gives each path of one block to the cell in which LightCache::look_up will end it.
+class BlockSettler {
+ public:
+  // The block's cells are of the finest rank.
+  BlockSettler(const CellSums& block, CellSums& settled)
+      : block_(block), faces_(block), settled_(settled) {}
+
+  void settle() {
+    CellSums cells = gathered([](CacheCell fine) { return fine.at_rank(fine.first_rank()); });
+    while (cells.size() > 0) {
+      CellSums parents(cells.sums_per_cell());
+      for (size_t row = 0; row < cells.size(); ++row) {
+        const CacheCell cell = cells.cell(row);
+        if (has_enough_paths(cell, cells.sums(row))) {
+          keep(cell, cells.sums(row));
+        } else if (cell.rank() + 1 < CacheCell::kRanks) {
+          parents.add(cell.at_rank(cell.rank() + 1), cells.sums(row));
+        }
       }
+      parents.compact();
+      cells = std::move(parents);
     }
-    left.compact();
-    cells = std::move(left);
   }
-}
+
+ private:
+  static bool has_enough_paths(CacheCell cell, std::span<const Sum> sums) {
+    const bool is_deep = cell.kind() == CacheCell::Kind::kDeep;
+    return sums[CellLayout::kCount] >= (is_deep ? kLeastDeepPaths : CellLayout::kLeastPaths);
+  }
+
+  // The block's sums, each in the cell that `cell_for` gives it, if any.
+  CellSums gathered(const std::function<std::optional<CacheCell>(CacheCell)>& cell_for) const {
+    CellSums cells(block_.sums_per_cell());
+    for (size_t row = 0; row < block_.size(); ++row) {
+      if (const std::optional<CacheCell> cell = cell_for(block_.cell(row)))
+        cells.add(*cell, block_.sums(row));
+    }
+    cells.compact();
+    return cells;
+  }
+
+  void keep(CacheCell cell, std::span<const Sum> sums) {
+    if (!faces_.have_a_wall_through(cell)) return settled_.add(cell, sums);
+    std::vector<Sum> barred(sums.size());
+    barred[CellLayout::kCount] = sums[CellLayout::kCount];
+    settled_.add(cell, barred);
+    if (cell.rank() == 0 || cell.rank() > cell.first_rank()) return;
+    const CellSums parts = gathered([&](CacheCell fine) -> std::optional<CacheCell> {
+      if (fine.at_rank(cell.rank()).key() != cell.key()) return std::nullopt;
+      return fine.at_rank(cell.rank() - 1);
+    });
+    for (size_t row = 0; row < parts.size(); ++row) {
+      if (has_enough_paths(parts.cell(row), parts.sums(row)))
+        keep(parts.cell(row), parts.sums(row));
+    }
+  }
+
+  const CellSums& block_;
+  const Faces faces_;
+  CellSums& settled_;
+};
 
 }  // namespace
 
@@ -197,16 +192,21 @@ CellSums settle_cells(CellSums complete) {
   CellSums settled(complete.sums_per_cell());
   for (size_t row = 0; row < complete.size();) {
     CellSums block(complete.sums_per_cell());
-    const uint64_t own = complete.cell(row).block();
-    while (row < complete.size() && complete.cell(row).block() == own) {
-      if (complete.cell(row).kind() == CacheCell::Kind::kOdds) {
+    const uint32_t own = complete.cell(row).place();
+    while (row < complete.size() && complete.cell(row).place() == own) {
+      const CacheCell cell = complete.cell(row);
+      if (cell.kind() == CacheCell::Kind::kOdds) {
         row = settle_odds(complete, row, settled);
-      } else {
-        block.add(complete.cell(row), complete.sums(row));
-        ++row;
+        continue;
+      }
+      const std::span<const Sum> sums = complete.sums(row++);
+      if (cell.kind() != CacheCell::Kind::kPatch) {
+        block.add(cell, sums);
+      } else if (sums[CellLayout::kCount] >= CellLayout::kLeastPaths) {
+        settled.add(cell, sums);
       }
     }
-    settle_block(std::move(block), settled);
+    BlockSettler(block, settled).settle();
   }
   settled.compact();
   return settled;

@@ -63,6 +63,37 @@ TEST(LightCache, AFloorIsBarredOnlyUnderAWallThatHasADarkSide) {
   }
 }
 
+TEST(LightCache, LongRaysShareAWideCellUnlessAWallRunsThroughIt) {
+  const auto far = [](int64_t x) { return matte({x, 0, 0}).for_paths(2, false); };
+  CellSums cells(CellLayout::kSlots);
+  for (int x = 0; x < 8; ++x) add_paths(cells, far(x), 20, static_cast<float>(x));
+  add_paths(cells, matte({0, 0, 0}), 20, 9);
+  add_paths(cells, matte({7, 1, 0}, {1, 0, 0}), 20, 1);
+  add_paths(cells, matte({7, 1, 0}, {-1, 0, 0}), 20, 0);
+  const LightCache table = table_from(bytes_from(cells));
+  EXPECT_EQ(table.look_up(matte({0, 0, 0})).value().light(), Rgb::gray(9));
+  EXPECT_EQ(table.look_up(far(0)).value().light(), Rgb::gray(1.5f));
+  EXPECT_EQ(table.look_up(far(4)).value().light(), Rgb::gray(4.5f));
+  EXPECT_EQ(table.look_up(far(6)).value().light(), Rgb::gray(6));
+  EXPECT_FALSE(table.look_up(far(7)));
+}
+
+TEST(LightCache, KnowsTheDarkestPatchAboutEachPlaceOfTheView) {
+  CellSums cells(CellLayout::kSlots);
+  add_paths(cells, matte({}), 20, 1);
+  add_paths(cells, CacheCell::of_patch(0, 0), 20, 2);
+  add_paths(cells, CacheCell::of_patch(1, 0), 20, 5);
+  add_paths(cells, CacheCell::of_patch(2, 0), 7, 0);
+  const LightCache table = table_from(bytes_from(cells));
+  const float patch =
+      float{CellLayout::kPatchSide} / static_cast<float>(training_of(kMaxTrainingPaths).width);
+  EXPECT_EQ(table.light_about({-1, -1}), 2);
+  EXPECT_EQ(table.light_about({1.5f * patch, 0}), 2);
+  EXPECT_EQ(table.light_about({2.5f * patch, 0}), 5);
+  EXPECT_EQ(table.light_about({3.5f * patch, 0}), kInfinity);
+  EXPECT_EQ(table.light_about({2, 2}), kInfinity);
+}
+
 TEST(LightCache, KeepsTheBestTrainedCellsWithinItsBoundInAnyOrder) {
   constexpr int64_t kCells = LightCache::kMostCells * 3 / 2;
   const auto build = [](bool backward) {

@@ -1,6 +1,5 @@
 """The light cache in one process, against closed forms and plain frames."""
 
-import contextlib
 import json
 
 import numpy
@@ -109,24 +108,37 @@ class KeepsTheLight(CacheTest):
         scene.lists["materials"][1] = lambert(0.2)
         image, plain = (self.image(scene, lights=lights, spp=256, **how) for how in (CACHED, {}))
         assert_allclose(blocks(image.rgb), blocks(plain.rgb), rtol=0.03)
-        with self.known_bug("light-cache-brightens-past-barred-cells"):
-            self.assert_like_plain(scene, lights=lights)
+        self.assert_like_plain(scene, lights=lights)
 
 
 class Walls(CacheTest):
+    def two_rooms(self, angle, dim=0):
+        """The camera stands in a thin wall's plane. The room on its right has that share of the light of the one on its left."""
+        turn = translate(0.013, 0, 0) @ rotate(angle, 0, 1, 0)
+        scene = Gltf().add(cube().inside_out(), lambert(0.8), turn).add(square(), lambert(0.8), turn @ rotate(90, 0, 0, 1))
+        shares = {-0.5: 1} | ({0.5: dim} if dim else {})
+        lights = [
+            LAMP | {"center": (turn @ [x, 0.6, 0.2, 1])[:3], "radiance": share * numpy.array(LAMP["radiance"])}
+            for x, share in shares.items()
+        ]
+        return scene, {"camera": camera((0, 0, 0.9), (0, 0, -1), where=turn, orthographic_height=1.3), "lights": lights}
+
+    def test_a_dim_room_keeps_its_light_beside_a_bright_one(self):
+        for angle, dim in (0, 1 / 8), (0, 1 / 200), (30, 1 / 30), (30, 1 / 1000):
+            scene, shot = self.two_rooms(angle, dim)
+            with self.subTest(angle=angle, dim=dim):
+                alone = shot | {"lights": shot["lights"][1:]}
+                plain = self.image(scene, spp=128, **alone).luminance[:, 26:]
+                cached = self.image(scene, spp=256, **shot | CACHED | {"light_cache_paths": 1 << 18}).luminance[:, 26:]
+                assert_allclose(cached.mean(), plain.mean(), rtol=0.03)
+
     def test_no_light_leaks_through_a_thin_wall(self):
-        """The camera stands in the wall's plane, and sees a lit room on its left and a sealed one on its right."""
         for angle, paths in (0, 1 << 18), (30, 1 << 18), (12, 1 << 14):
-            turn = translate(0.013, 0, 0) @ rotate(angle, 0, 1, 0)
-            scene = Gltf().add(cube().inside_out(), lambert(0.8), turn).add(square(), lambert(0.8), turn @ rotate(90, 0, 0, 1))
-            view = camera((0, 0, 0.9), (0, 0, -1), where=turn, orthographic_height=1.3)
-            lights = [LAMP | {"center": (turn @ [-0.5, 0.6, 0.2, 1])[:3]}]
+            scene, shot = self.two_rooms(angle)
             with self.subTest(angle=angle):
-                image, rays = self.traced(scene, camera=view, lights=lights, spp=64, **CACHED | {"light_cache_paths": paths})
+                image, rays = self.traced(scene, spp=64, **shot | CACHED | {"light_cache_paths": paths})
                 lit, dark = image.luminance[:, :22], image.luminance[:, 26:]
-                self.assertLess(dark.mean(), 2e-4 * lit.mean())
-                with self.known_bug("light-cache-leaks-at-a-slanting-wall") if angle == 12 else contextlib.nullcontext():
-                    self.assertLess(dark.mean(), 1e-4 * lit.mean())
+                self.assertLess(dark.mean(), 1e-4 * lit.mean())
                 self.assertLess(rays, 6)
 
     def test_a_moving_camera_does_not_flicker(self):
@@ -204,6 +216,21 @@ class Deep(CacheTest):
         text = 'WorldBegin Material "hair" "rgb sigma_a" [0.02 0.04 0.08] "float beta_m" 0.4\n' + "\n".join(lines)
         self.ferry("bake", self.write("fur.pbrt", text), "-o", "fur")
         self.assert_only_deep_is_much_shorter("fur")
+
+    def test_no_light_leaks_through_a_thin_wall_in_smoke(self):
+        self.wheel_python("usd")
+        wall = """def Mesh "Wall" {
+            int[] faceVertexCounts = [4]
+            int[] faceVertexIndices = [0, 1, 2, 3]
+            point3f[] points = [(0.013, -99, -99), (0.013, 99, -99), (0.013, 99, 99), (0.013, -99, 99)]
+            uniform token subdivisionScheme = "none"
+        }"""
+        cloud = volume(self.folder, "Cloud", [box((-1, -1, -1), (1, 1, 1))], bound("/White"))
+        text = "\n".join(["#usda 1.0", wall, cloud, smoke("White", scattering=6, absorption=0.05, anisotropy=0.4)])
+        self.ferry("bake", self.write("rooms.usda", text), "-o", "rooms")
+        shot = {"camera": camera((0, 0, 3), (0, 0, 0), orthographic_height=1.3), "lights": [LAMP | {"center": [-0.5, 0, 1.2]}]}
+        image = self.image("rooms", spp=16, light_cache="deep", light_cache_paths=1 << 17, **shot).luminance
+        self.assertLess(image[:, 26:].mean(), 1e-4 * image[:, :22].mean())
 
     def test_a_white_cloud(self):
         self.wheel_python("usd")
