@@ -57,12 +57,8 @@ class CacheCell {
   uint32_t bin() const { return key_ % (1 << kLinks); }
   CacheCell with_bin(uint32_t bin) const { return CacheCell(key_ - this->bin() + bin); }
 
-  // Of any other. Paths that come from farther away look first at a higher rank, and *late* paths
-  // have fewer bounces left than most. Each sort has cells of its own.
-  int first_rank() const { return static_cast<int>(bin() % kRanks); }
-  CacheCell for_paths(int first_rank, bool are_late) const {
-    return with_bin(first_rank + (are_late ? kRanks : 0));
-  }
+  // Of any other. *Late* paths have fewer bounces left than most, and so have cells of their own.
+  CacheCell for_paths(bool are_late) const { return with_bin(are_late ? 1 : 0); }
 
   // The cell of that rank which contains it.
   CacheCell at_rank(int rank) const {

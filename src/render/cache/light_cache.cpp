@@ -63,10 +63,8 @@ void LightCache::read_patches() {
 }
 
 size_t LightCache::most_bytes(const Shot& training) {
-  // A path counts toward one cell, and toward each barred cell that contains that one.
-  const size_t cells =
-      size_t{training.light_cache_paths.value()} / CellLayout::kLeastPaths * CacheCell::kRanks +
-      size_t{patches_along(training.width)} * patches_along(training.height);
+  const size_t cells = training.light_cache_paths.value() / CellLayout::kLeastPaths +
+                       size_t{patches_along(training.width)} * patches_along(training.height);
   return bytes_for(homes_for(min(cells, kMostCells)), CellLayout(training).slots());
 }
 

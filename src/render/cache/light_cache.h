@@ -59,18 +59,7 @@ class LightCache {
   }
 
   void prefetch(CacheCell cell) const {
-    __builtin_prefetch(start_of(home_of(scramble(cell.at_rank(cell.first_rank()).key()))));
-  }
-  // The entry in which a path ends, from its cell of the finest rank. It has a light.
-  std::optional<Entry> look_up(CacheCell cell) const {
-    int rank = cell.first_rank();
-    std::optional<Entry> entry = find(cell.at_rank(rank));
-    if (entry) {
-      while (entry && !entry->has_light() && rank > 0) entry = find(cell.at_rank(--rank));
-    } else {
-      while (!entry && rank + 1 < CacheCell::kRanks) entry = find(cell.at_rank(++rank));
-    }
-    return entry && entry->has_light() ? entry : std::nullopt;
+    __builtin_prefetch(start_of(home_of(scramble(cell.key()))));
   }
   std::optional<Entry> find(CacheCell cell) const {
     const uint64_t hash = scramble(cell.key());

@@ -1,7 +1,6 @@
 #include "render/cache/settling.h"
 
 #include <algorithm>
-#include <functional>
 
 #include "render/cache/light_odds.h"
 
@@ -74,7 +73,7 @@ class Faces {
       const bool is_own = cell.facing() == bright || cell.facing() == dark;
       if (is_own && cell.kind() == CacheCell::Kind::kMatte) continue;
       if (near[dark].is_far_darker(near[bright])) return true;
-      // A wide cell can be divided at little cost, so one path on either face is enough.
+      // A cell of a higher rank has few paths about it, and would spread a leak far.
       if (cell.rank() > 0 && near[dark].paths + near[bright].paths > 0 &&
           whole_[dark].is_far_darker(whole_[bright]))
         return true;
@@ -123,67 +122,28 @@ size_t settle_odds(const CellSums& cells, size_t first, CellSums& settled) {
   return row;
 }
 
-// Gives each path of one block to the cell in which LightCache::look_up will end it.
-class BlockSettler {
- public:
-  // The block's cells are of the finest rank.
-  BlockSettler(const CellSums& block, CellSums& settled)
-      : block_(block), faces_(block), settled_(settled) {}
-
-  void settle() {
-    CellSums cells = gathered([](CacheCell fine) { return fine.at_rank(fine.first_rank()); });
-    while (cells.size() > 0) {
-      CellSums parents(cells.sums_per_cell());
-      for (size_t row = 0; row < cells.size(); ++row) {
-        const CacheCell cell = cells.cell(row);
-        if (has_enough_paths(cell, cells.sums(row))) {
-          keep(cell, cells.sums(row));
-        } else if (cell.rank() + 1 < CacheCell::kRanks) {
-          parents.add(cell.at_rank(cell.rank() + 1), cells.sums(row));
-        }
+void settle_block(CellSums cells, CellSums& settled) {
+  const Faces faces(cells);
+  std::vector<Sum> barred(cells.sums_per_cell());
+  for (int rank = 0; rank < CacheCell::kRanks; ++rank) {
+    CellSums left(cells.sums_per_cell());
+    for (size_t row = 0; row < cells.size(); ++row) {
+      const CacheCell cell = cells.cell(row);
+      const std::span<const Sum> sums = cells.sums(row);
+      const bool is_deep = cell.kind() == CacheCell::Kind::kDeep;
+      if (sums[CellLayout::kCount] < (is_deep ? kLeastDeepPaths : CellLayout::kLeastPaths)) {
+        if (rank + 1 < CacheCell::kRanks) left.add(cell.at_rank(rank + 1), sums);
+      } else if (faces.have_a_wall_through(cell)) {
+        barred[CellLayout::kCount] = sums[CellLayout::kCount];
+        settled.add(cell, barred);
+      } else {
+        settled.add(cell, sums);
       }
-      parents.compact();
-      cells = std::move(parents);
     }
+    left.compact();
+    cells = std::move(left);
   }
-
- private:
-  static bool has_enough_paths(CacheCell cell, std::span<const Sum> sums) {
-    const bool is_deep = cell.kind() == CacheCell::Kind::kDeep;
-    return sums[CellLayout::kCount] >= (is_deep ? kLeastDeepPaths : CellLayout::kLeastPaths);
-  }
-
-  // The block's sums, each in the cell that `cell_for` gives it, if any.
-  CellSums gathered(const std::function<std::optional<CacheCell>(CacheCell)>& cell_for) const {
-    CellSums cells(block_.sums_per_cell());
-    for (size_t row = 0; row < block_.size(); ++row) {
-      if (const std::optional<CacheCell> cell = cell_for(block_.cell(row)))
-        cells.add(*cell, block_.sums(row));
-    }
-    cells.compact();
-    return cells;
-  }
-
-  void keep(CacheCell cell, std::span<const Sum> sums) {
-    if (!faces_.have_a_wall_through(cell)) return settled_.add(cell, sums);
-    std::vector<Sum> barred(sums.size());
-    barred[CellLayout::kCount] = sums[CellLayout::kCount];
-    settled_.add(cell, barred);
-    if (cell.rank() == 0 || cell.rank() > cell.first_rank()) return;
-    const CellSums parts = gathered([&](CacheCell fine) -> std::optional<CacheCell> {
-      if (fine.at_rank(cell.rank()).key() != cell.key()) return std::nullopt;
-      return fine.at_rank(cell.rank() - 1);
-    });
-    for (size_t row = 0; row < parts.size(); ++row) {
-      if (has_enough_paths(parts.cell(row), parts.sums(row)))
-        keep(parts.cell(row), parts.sums(row));
-    }
-  }
-
-  const CellSums& block_;
-  const Faces faces_;
-  CellSums& settled_;
-};
+}
 
 }  // namespace
 
@@ -206,7 +166,7 @@ CellSums settle_cells(CellSums complete) {
         settled.add(cell, sums);
       }
     }
-    BlockSettler(block, settled).settle();
+    settle_block(std::move(block), settled);
   }
   settled.compact();
   return settled;

@@ -7,11 +7,10 @@ namespace ferry {
 // Takes all the complete cells of some places, and returns those in which paths may end. Each block
 // is settled by itself, so the places may be divided in any way.
 //
-// A path goes to the cell of its first rank. A cell with too few paths gives them to the cell of
-// the next rank. A cell that a thin wall runs through would carry light to the dark side. It is
-// *barred*: it stays, with a count and no weight, and gives its paths to the cells within it. So
-// each cell is trained by just those paths that will end in it, and the frame keeps its light. The
-// bins of a cell of odds become one row, whose light is their bits.
+// A cell with too few paths gives them to the cell of the next rank. So each cell is trained by
+// just those paths that will end in it, and the frame keeps its light. A cell that a thin wall runs
+// through would carry light to the dark side. It is *barred*: it stays, with a count and no weight,
+// and paths go on from there. The bins of a cell of odds become one row, whose light is their bits.
 CellSums settle_cells(CellSums complete);
 
 }  // namespace ferry

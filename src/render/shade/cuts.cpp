@@ -16,12 +16,6 @@ constexpr float kSmoothRoughness = 0.5f;
 // What a black surface still reflects.
 constexpr float kLeastColor = 0.04f;
 
-// A ray that is shorter than this many sides of the finest cell would show the cell's edges, and so
-// goes on.
-constexpr float kLeastSidesAway = 0.5f;
-// A ray looks first in the widest cell that is so many of its own sides away. Wide cells have less
-// noise, and they smooth bright spots, which few rays would hit.
-constexpr float kSidesAwayForARank = 4;
 // See `is_too_bright`.
 constexpr float kMostContrast = 32;
 
@@ -60,7 +54,7 @@ Mask Cuts::at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSur
   if (!any(lanes || deep)) return false;
 
   // A narrow lobe must go farther before it covers several cells.
-  const Floats reach = packet_.distance / select(diffused, 1, sqrt(max(1, packet_.pdf * kPi)));
+  const Floats reach = packet_.distance / select(diffused, 1, max(1, packet_.pdf * kPi));
   const auto of = [&](auto member) { return gather(surfaces.parameters, member); };
   const WideRgb color = albedo(surfaces.parameters, surfaces.extras);
   const Mask glossy =
@@ -73,22 +67,16 @@ Mask Cuts::at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSur
   const Mask late = gather([&](int lane) {
                       return static_cast<float>(packet_.paths[lane]->depth());
                     }) > alphas + 1.5f;
-  PerLane<CacheCell> cells;
-  uint32_t far = 0;
+  PerLane<Site> sites;
   for (const int lane : lanes) {
-    const Vec3d position = in_lane(point.position, lane);
-    const float side = frame_.cells->side_at(position);
-    const float sides = reach[lane] / side;
-    if (!(sides > kLeastSidesAway)) continue;
-    const int first_rank = static_cast<int>(bits_of(sides / kSidesAwayForARank) >> 23) - 127;
-    const auto kind = glossy[lane] ? CacheCell::Kind::kGlossy : CacheCell::Kind::kMatte;
-    cells[lane] = frame_.cells->cell_at(position, side, kind, in_lane(facing, lane), unlinked[lane])
-                      .for_paths(clamp(first_rank, 0, CacheCell::kRanks - 1), late[lane]);
-    far |= 1U << lane;
+    sites[lane] = far_site(reach[lane], in_lane(point.position, lane),
+                           glossy[lane] ? CacheCell::Kind::kGlossy : CacheCell::Kind::kMatte,
+                           in_lane(facing, lane), unlinked[lane]);
+    sites[lane].cell = sites[lane].cell.for_paths(late[lane]);
   }
   for (const int lane : deep)
-    cells[lane] = deep_cell(lane, in_lane(point.position, lane), unlinked[lane]);
-  return cut(Mask::of_bits(far) || deep, cells, color + WideRgb::gray(kLeastColor));
+    sites[lane] = deep_site(lane, in_lane(point.position, lane), unlinked[lane]);
+  return cut(lanes || deep, sites, color + WideRgb::gray(kLeastColor));
 }
 
 Mask Cuts::probes(Mask lanes, const SurfacePoints& point, const TexturedSurfaces& surfaces,
@@ -101,11 +89,11 @@ Mask Cuts::probes(Mask lanes, const SurfacePoints& point, const TexturedSurfaces
   if (!any(lanes)) return false;
   lanes = lanes && is_opaque_and_rough(surfaces);
   const Floats choice = packet_.sampler(frame_).draw(packet_.numbers(kLightNumbers))[2];
-  PerLane<CacheCell> cells;
+  PerLane<Site> sites;
   for (const int lane : lanes)
-    cells[lane] =
-        cell_of_odds(lane, point, unlinked[lane]).with_bin(LightOdds::bin_of(choice[lane]));
-  return cut(lanes, cells,
+    sites[lane] = {
+        cell_of_odds(lane, point, unlinked[lane]).with_bin(LightOdds::bin_of(choice[lane])), 1};
+  return cut(lanes, sites,
              albedo(surfaces.parameters, surfaces.extras) + WideRgb::gray(kLeastColor));
 }
 
@@ -135,10 +123,10 @@ Mask Cuts::at_collisions(const Collisions& collisions, Words unlinked) const {
       packet_.live && packet_.may_scatter && !gather(packet_.paths, &PathRay::is_past_cut),
       &PathRay::collisions, kCollisionsBeforeCut);
   if (!any(lanes)) return false;
-  PerLane<CacheCell> cells;
+  PerLane<Site> sites;
   for (const int lane : lanes)
-    cells[lane] = deep_cell(lane, in_lane(collisions.position, lane), unlinked[lane]);
-  return cut(lanes, cells, collisions.scattering + collisions.clearness);
+    sites[lane] = deep_site(lane, in_lane(collisions.position, lane), unlinked[lane]);
+  return cut(lanes, sites, collisions.scattering + collisions.clearness);
 }
 
 Mask Cuts::deep_among(Mask lanes, uint16_t PathRay::*vertices, uint32_t least) const {
@@ -148,7 +136,7 @@ Mask Cuts::deep_among(Mask lanes, uint16_t PathRay::*vertices, uint32_t least) c
 
 // All of a pixel's paths come to the same few cells here, which would show as blocks. So each looks
 // a random step away, and the pixel blends the cells about it.
-CacheCell Cuts::deep_cell(int lane, Vec3d position, uint32_t unlinked) const {
+Cuts::Site Cuts::deep_site(int lane, Vec3d position, uint32_t unlinked) const {
   const Vec3f direction = packet_.paths[lane]->ray.direction;
   const uint64_t bits = hash_of(bits_of(direction.x), bits_of(direction.y), bits_of(direction.z));
   const auto step = [&](int axis) {
@@ -157,29 +145,49 @@ CacheCell Cuts::deep_cell(int lane, Vec3d position, uint32_t unlinked) const {
   };
   position += Vec3d{step(0), step(1), step(2)} * to_double(frame_.cells->reach_at(position));
   const float side = frame_.cells->side_at(position);
-  return frame_.cells->cell_at(position, side, CacheCell::Kind::kDeep, {}, unlinked);
+  return {frame_.cells->cell_at(position, side, CacheCell::Kind::kDeep, {}, unlinked),
+          CacheCell::kRanks};
 }
 
-Mask Cuts::cut(Mask lanes, const PerLane<CacheCell>& cells, const WideRgb& color) const {
+// A ray that is shorter than a cell would show the cell's edges, and so goes on.
+Cuts::Site Cuts::far_site(float reach, Vec3d position, CacheCell::Kind kind, Vec3f facing,
+                          uint32_t unlinked) const {
+  const float side = frame_.cells->side_at(position);
+  const float cells = reach / side;
+  if (!(cells > 1)) return {};
+  return {frame_.cells->cell_at(position, side, kind, facing, unlinked),
+          min(static_cast<int>(bits_of(cells) >> 23) - 126, CacheCell::kRanks)};
+}
+
+Mask Cuts::cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) const {
+  lanes = lanes && gather([&](int lane) { return sites[lane].ranks > 0; });
   const WideRgb weight = packet_.throughput * color * packet_.unscattered;
   if (frame_.shot.is_training) {
     for (const int lane : lanes) {
       // The vertex's own glow is not cached, since the frame's paths find it themselves.
       drop_light_before_cut(*packet_.landings[lane]);
-      packet_.result(lane).first_hit = {.albedo = in_lane(weight, lane), .cell = cells[lane].key()};
+      packet_.result(lane).first_hit = {.albedo = in_lane(weight, lane),
+                                        .cell = sites[lane].cell.key()};
     }
     return lanes;
   }
-  for (const int lane : lanes) frame_.light_cache->prefetch(cells[lane]);
+  for (const int lane : lanes) frame_.light_cache->prefetch(sites[lane].cell);
   uint32_t ended = 0;
   for (const int lane : lanes) {
-    const std::optional<LightCache::Entry> entry = frame_.light_cache->look_up(cells[lane]);
-    if (!entry || is_too_bright(lane, *entry)) continue;
+    const std::optional<LightCache::Entry> entry = look_up(sites[lane]);
+    if (!entry || !entry->has_light() || is_too_bright(lane, *entry)) continue;
     add_light(lane, in_lane(weight, lane), *entry);
     packet_.result(lane).is_cut = true;
     ended |= 1U << lane;
   }
   return Mask::of_bits(ended);
+}
+
+std::optional<LightCache::Entry> Cuts::look_up(const Site& site) const {
+  for (int rank = 0; rank < site.ranks; ++rank) {
+    if (const auto entry = frame_.light_cache->find(site.cell.at_rank(rank))) return entry;
+  }
+  return std::nullopt;
 }
 
 // Some thin walls are found by no rule. But whatever leaks through one is far brighter than the

@@ -31,11 +31,19 @@ class Cuts {
   void go_past(Mask lanes) const;
 
  private:
+  // Where each lane would be cut.
+  struct Site {
+    CacheCell cell{0};
+    int ranks = 0;  // So many are small enough for it.
+  };
+
   Mask deep_among(Mask lanes, uint16_t PathRay::*vertices, uint32_t least) const;
   CacheCell cell_of_odds(int lane, const SurfacePoints& point, uint32_t unlinked) const;
-  CacheCell deep_cell(int lane, Vec3d position, uint32_t unlinked) const;
-  // `cells` are of the finest rank.
-  Mask cut(Mask lanes, const PerLane<CacheCell>& cells, const WideRgb& color) const;
+  Site deep_site(int lane, Vec3d position, uint32_t unlinked) const;
+  Site far_site(float reach, Vec3d position, CacheCell::Kind kind, Vec3f facing,
+                uint32_t unlinked) const;
+  Mask cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) const;
+  std::optional<LightCache::Entry> look_up(const Site& site) const;
   bool is_too_bright(int lane, const LightCache::Entry& entry) const;
   void add_light(int lane, Rgb weight, const LightCache::Entry& entry) const;
 

@@ -63,21 +63,6 @@ TEST(LightCache, AFloorIsBarredOnlyUnderAWallThatHasADarkSide) {
   }
 }
 
-TEST(LightCache, LongRaysShareAWideCellUnlessAWallRunsThroughIt) {
-  const auto far = [](int64_t x) { return matte({x, 0, 0}).for_paths(2, false); };
-  CellSums cells(CellLayout::kSlots);
-  for (int x = 0; x < 8; ++x) add_paths(cells, far(x), 20, static_cast<float>(x));
-  add_paths(cells, matte({0, 0, 0}), 20, 9);
-  add_paths(cells, matte({7, 1, 0}, {1, 0, 0}), 20, 1);
-  add_paths(cells, matte({7, 1, 0}, {-1, 0, 0}), 20, 0);
-  const LightCache table = table_from(bytes_from(cells));
-  EXPECT_EQ(table.look_up(matte({0, 0, 0})).value().light(), Rgb::gray(9));
-  EXPECT_EQ(table.look_up(far(0)).value().light(), Rgb::gray(1.5f));
-  EXPECT_EQ(table.look_up(far(4)).value().light(), Rgb::gray(4.5f));
-  EXPECT_EQ(table.look_up(far(6)).value().light(), Rgb::gray(6));
-  EXPECT_FALSE(table.look_up(far(7)));
-}
-
 TEST(LightCache, KnowsTheDarkestPatchAboutEachPlaceOfTheView) {
   CellSums cells(CellLayout::kSlots);
   add_paths(cells, matte({}), 20, 1);
