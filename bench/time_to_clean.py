@@ -26,6 +26,7 @@ import sys
 import numpy
 import OpenImageIO
 
+from atrium import write_atrium
 from flat import write_flat
 from hall import write_hall
 
@@ -66,10 +67,11 @@ CASES = {
     "coffee": Case("coffee"),
     "fur": Case("harbor", "fur", "deep", raw_aim=3),
     "cloud": Case("harbor", "cloud", "deep", raw_aim=3),
+    "flat": Case("flat"),
     # No rule of the cache may be tuned to these three.
     "cornell-box": Case("cornell-box"),
     "hall": Case("hall"),
-    "flat": Case("flat"),
+    "atrium": Case("atrium"),
 }
 
 
@@ -149,9 +151,9 @@ class Bench:
         name, sources = self.case.scene, self.options.work / "sources"
         if name == "harbor":
             return ["generate", "harbor", "--size", self.options.harbor, "--production"]
-        if name == "hall":
-            return ["bake", str(write_hall(sources, objects=300))]
-        return ["bake", str(write_flat(sources) if name == "flat" else SAMPLE_SCENES / name / "scene-v4.pbrt")]
+        writers = {"hall": lambda: write_hall(sources, objects=300), "flat": lambda: write_flat(sources)}
+        writers["atrium"] = lambda: write_atrium(sources)
+        return ["bake", str(writers[name]() if name in writers else SAMPLE_SCENES / name / "scene-v4.pbrt")]
 
     def trace(self, mode: str, seed: int, counts: tuple[int, ...]) -> pathlib.Path:
         """Returns the stem of the pictures and of their report."""
@@ -197,14 +199,18 @@ class Bench:
         passes = True
         for label, layer, aim in ("raw", "", self.case.raw_aim), ("denoised", "denoised.", self.case.denoised_aim):
             bar = judge.figures([self.patches(stem, PLAIN_SAMPLES, layer) for stem in plain])
+            denoising = min(after["denoising_s"]) if layer else 0
+            plain_seconds = self.seconds(plain, (PLAIN_SAMPLES,), PLAIN_SAMPLES, denoising)
+            but_for = ""
             for count in counts:
                 figures = judge.figures([self.patches(stem, count, layer) for stem in cached])
+                gain = plain_seconds / self.seconds(cached, counts, count, denoising)
                 if not (missed := misses(figures, bar)):
                     break
-            denoising = min(after["denoising_s"]) if layer else 0
-            gain = self.seconds(plain, (PLAIN_SAMPLES,), PLAIN_SAMPLES, denoising) / self.seconds(cached, counts, count, denoising)
+                if missed == ["patch"] and not but_for:
+                    but_for = f"; but for a patch that is {figures['patch']:.1%} off, clean at {count} and {gain:.2f} times sooner"
             verdict = f"not clean at {count} samples, by {', '.join(missed)}" if missed else f"clean at {count} samples"
-            print(f"  {label}: {verdict}, {gain:.2f} times sooner (aim {aim:.2g})")
+            print(f"  {label}: {verdict}, {gain:.2f} times sooner (aim {aim:.2g}){but_for}")
             print("   ", ", ".join(f"{key} {figures[key]:.3g}/{bar[key]:.3g}" for key in figures), flush=True)
             passes &= not missed and gain >= aim
         return passes

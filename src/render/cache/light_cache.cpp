@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "render/cache/settling.h"
+
 namespace ferry {
 namespace {
 
@@ -10,16 +12,28 @@ namespace {
 constexpr double kLeastShareEnded = 1.0 / 3;
 // A path that ends deep within fur or a volume saves as much as this many that end at a surface.
 constexpr uint32_t kWorthOfADeepCut = 8;
+// The light beside a cell is at least its own over this, since it may have only black neighbours.
+constexpr float kMostAboveOthers = 64;
 
-uint32_t patches_along(uint32_t pixels) { return divide_up(pixels, CellLayout::kPatchSide); }
+// These three read a row that `settle_cells` has made.
+Sum paths_of(std::span<const Sum> sums) { return sums[CellLayout::kCount] % kBarredMark; }
 
-Rgb ratio(const Sum* light, const Sum* weight) {
+bool ends_paths(std::span<const Sum> sums) {
+  const Sum* weight = &sums[CellLayout::kWeight];
+  return sums[CellLayout::kCount] < kBarredMark &&
+         (weight[0] != 0 || weight[1] != 0 || weight[2] != 0);
+}
+
+Rgb mean_light(std::span<const Sum> sums, size_t first = CellLayout::kLight) {
   const auto of = [&](int i) {
-    if (weight[i] == 0) return 0.0f;
-    return to_float(min(static_cast<double>(light[i]) / static_cast<double>(weight[i]), 0x1p100));
+    const auto weight = static_cast<double>(sums[CellLayout::kWeight + i]);
+    if (weight == 0) return 0.0f;
+    return to_float(min(static_cast<double>(sums[first + i]) / weight, 0x1p100));
   };
   return {of(0), of(1), of(2)};
 }
+
+uint32_t patches_along(uint32_t pixels) { return divide_up(pixels, CellLayout::kPatchSide); }
 
 }  // namespace
 
@@ -77,10 +91,8 @@ void LightCacheBuilder::add(const CellSums& settled) {
   for (size_t row = 0; row < settled.size(); ++row) {
     const std::span<const Sum> sums = settled.sums(row);
     const CacheCell cell = settled.cell(row);
-    const Sum* weight = &sums[CellLayout::kWeight];
-    const bool has_light = weight[0] != 0 || weight[1] != 0 || weight[2] != 0;
-    const auto paths =
-        static_cast<uint32_t>(std::min<Sum>(sums[CellLayout::kCount], header_.training_paths));
+    const bool has_light = ends_paths(sums);
+    const auto paths = static_cast<uint32_t>(std::min<Sum>(paths_of(sums), header_.training_paths));
     uint64_t without_light = LightCache::kBarred;
     if (cell.kind() == CacheCell::Kind::kOdds) {
       probes_ += paths;
@@ -91,13 +103,31 @@ void LightCacheBuilder::add(const CellSums& settled) {
       ended_paths_ +=
           uint64_t{paths} * (cell.kind() == CacheCell::Kind::kDeep ? kWorthOfADeepCut : 1);
     rows_.push_back({scramble(cell.key()), paths, static_cast<uint32_t>(colors_.size())});
-    colors_.push_back(has_light
-                          ? LightCache::Color::encode(ratio(&sums[CellLayout::kLight], weight))
-                          : without_light);
+    colors_.push_back(has_light ? encoded_light(settled, row) : without_light);
     for (size_t first = CellLayout::kSlots; first < sums.size(); first += 3)
-      colors_.push_back(LightCache::Color::encode(ratio(&sums[first], weight)));
+      colors_.push_back(LightCache::Color::encode(mean_light(sums, first)));
     if (rows_.size() > LightCache::kMostCells * 5 / 4) keep_best_trained();
   }
+}
+
+uint64_t LightCacheBuilder::encoded_light(const CellSums& settled, size_t row) {
+  const CacheCell cell = settled.cell(row);
+  double paths = 0;
+  double light = 0;
+  for (const size_t step : {size_t{1}, ~size_t{0}}) {
+    for (size_t other = row + step;
+         other < settled.size() && settled.cell(other).place() == cell.place(); other += step) {
+      if (!cell.touches(settled.cell(other))) continue;
+      const auto count = static_cast<double>(paths_of(settled.sums(other)));
+      paths += count;
+      light += count * to_double(max_component(mean_light(settled.sums(other))));
+    }
+  }
+  const Rgb own = mean_light(settled.sums(row));
+  const float beside = paths == 0
+                           ? max_component(own)
+                           : max(to_float(light / paths), max_component(own) / kMostAboveOthers);
+  return LightCache::Color::encode(own) | uint64_t{bits_of(beside) >> 16} << LightCache::kBeside;
 }
 
 void LightCacheBuilder::keep_best_trained() {

@@ -25,6 +25,11 @@ class LightCache {
     bool has_light() const { return word_at(8) != kBarred && word_at(8) < kHasOdds; }
     LightOdds odds() const { return LightOdds(word_at(8)); }
     Rgb light() const { return Color::decode(word_at(8)); }
+    // The light in the brightest channel of the cells that touch it, to about 1%. It is its own if
+    // none does.
+    float light_beside() const {
+      return float_of_bits(static_cast<uint32_t>(word_at(8) >> kBeside) << 16);
+    }
     Rgb slot(uint32_t number) const { return Color::decode(word_at(16 + size_t{8} * number)); }
 
    private:
@@ -83,6 +88,7 @@ class LightCache {
   };
 
   static constexpr size_t kMostProbes = 64;
+  static constexpr int kBeside = 48;  // Where the leading bits of `light_beside` follow a light.
   static constexpr uint64_t kUnused = ~uint64_t{0};        // As a hash. Such an entry is barred.
   static constexpr uint64_t kBarred = 0;                   // As a light. No colour is encoded so.
   static constexpr uint64_t kHasOdds = uint64_t{1} << 63;  // The light's place has LightOdds.
@@ -115,7 +121,7 @@ class LightCacheBuilder {
  public:
   explicit LightCacheBuilder(const Shot& training);
 
-  // Takes what `settle_cells` made of some places. Each place must come once.
+  // Takes what `settle_cells` made of some whole places. Each place must come once.
   void add(const CellSums& settled);
   Bytes finish();
 
@@ -126,6 +132,7 @@ class LightCacheBuilder {
     uint32_t first_color;
   };
 
+  static uint64_t encoded_light(const CellSums& settled, size_t row);
   void keep_best_trained();
 
   LightCache::Header header_;

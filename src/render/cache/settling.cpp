@@ -124,7 +124,6 @@ size_t settle_odds(const CellSums& cells, size_t first, CellSums& settled) {
 
 void settle_block(CellSums cells, CellSums& settled) {
   const Faces faces(cells);
-  std::vector<Sum> barred(cells.sums_per_cell());
   for (int rank = 0; rank < CacheCell::kRanks; ++rank) {
     CellSums left(cells.sums_per_cell());
     for (size_t row = 0; row < cells.size(); ++row) {
@@ -134,7 +133,8 @@ void settle_block(CellSums cells, CellSums& settled) {
       if (sums[CellLayout::kCount] < (is_deep ? kLeastDeepPaths : CellLayout::kLeastPaths)) {
         if (rank + 1 < CacheCell::kRanks) left.add(cell.at_rank(rank + 1), sums);
       } else if (faces.have_a_wall_through(cell)) {
-        barred[CellLayout::kCount] = sums[CellLayout::kCount];
+        std::vector<Sum> barred(sums.begin(), sums.end());
+        barred[CellLayout::kCount] += kBarredMark;
         settled.add(cell, barred);
       } else {
         settled.add(cell, sums);

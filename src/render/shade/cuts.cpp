@@ -17,7 +17,7 @@ constexpr float kSmoothRoughness = 0.5f;
 constexpr float kLeastColor = 0.04f;
 
 // See `is_too_bright`.
-constexpr float kMostContrast = 32;
+constexpr float kMostContrast = 16;
 
 // Odds need a hundred paths or more, so their cells are wide.
 constexpr float kCubesAcrossOdds = 8;
@@ -192,7 +192,8 @@ std::optional<LightCache::Entry> Cuts::look_up(const Site& site) const {
 
 // Some thin walls are found by no rule. But whatever leaks through one is far brighter than the
 // light that the training's own paths found from the dark side. So a place gets no more from any
-// cell than a multiple of its true light, and a black room gets nothing.
+// cell than a multiple of its true light, and a black room gets nothing. The cell is judged by its
+// neighbours, because to pass over the cells that happen to be bright would darken the place.
 bool Cuts::is_too_bright(int lane, const LightCache::Entry& entry) const {
   const auto share = [](uint32_t pixel, uint32_t margin, uint32_t pixels) {
     return (static_cast<float>(pixel) - static_cast<float>(margin) + 0.5f) /
@@ -202,7 +203,7 @@ bool Cuts::is_too_bright(int lane, const LightCache::Entry& entry) const {
   const auto [left, top] = shot.overscan_in_use();
   const Pixel pixel = packet_.paths[lane]->key.pixel;
   const Vec2f place{share(pixel.x, left, shot.width), share(pixel.y, top, shot.height)};
-  return max_component(entry.light()) > kMostContrast * frame_.light_cache->light_about(place);
+  return entry.light_beside() > kMostContrast * frame_.light_cache->light_about(place);
 }
 
 // The slots only divide the light, and do so exactly. So the beauty has the same bits with any

@@ -31,7 +31,7 @@ MediumScattering::MediumScattering(const Frame& frame, const Packet& packet, Mas
   lanes_ = gather([&](int lane) { return opacity_[lane] > 0x1p-40; });
   const Media::ViewOfAir& view = frame.media.view_of_air();
   if (!view.is_seen_by_camera) lanes_ = lanes_ && 0 < packet.bounce;
-  shown_ = view.is_holdout ? lanes_ && 0 < packet.bounce : lanes_;
+  shown_ = view.is_holdout && !frame.shot.is_training ? lanes_ && 0 < packet.bounce : lanes_;
 }
 
 Mask MediumScattering::sample_lights(Texturing& texturing) const {

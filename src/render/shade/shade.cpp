@@ -56,9 +56,11 @@ void find_strips(Mask lanes, const Surfaces& surfaces, TexturedSurfaces& texture
 }
 
 // A camera ray that ends on a holdout gives its pixel nothing, not even alpha or a medium's glow.
+// A training holds nothing out, so that passes which matte each other have one light cache.
 // Returns whether any lane is left.
-bool drop_held_out(const ObjectRules& rules, const PerLane<NameKey>& objects, Packet& packet) {
-  if (!rules.has_holdouts()) return any(packet.live);
+bool drop_held_out(const Frame& frame, const PerLane<NameKey>& objects, Packet& packet) {
+  const ObjectRules& rules = frame.objects;
+  if (!rules.has_holdouts() || frame.shot.is_training) return any(packet.live);
   const Mask held = gather([&](int lane) { return rules.is_holdout(objects[lane]); });
   packet.live = packet.live && !(held && packet.bounce == 0);
   return any(packet.live);
@@ -183,7 +185,7 @@ void Shader::shade_shot_lights(Packet& packet) {
   static const NameKey kLights = name_key(kNameOfShotLights);
   PerLane<NameKey> objects;
   objects.fill(kLights);
-  if (!drop_held_out(frame_.objects, objects, packet)) return;
+  if (!drop_held_out(frame_, objects, packet)) return;
   PerLane<SurfacePoint> points;
   PerLane<Emission> emissions;
   for (const int lane : packet.live) {
@@ -278,7 +280,7 @@ void Shader::shade_primitives(SurfaceHits& hits) {
   const Surfaces& surfaces = hits.surfaces;
   const PerLane<HitPrimitive>& primitives = hits.primitives;
   fork(frame_.objects, surfaces.objects, packet);
-  if (!drop_held_out(frame_.objects, surfaces.objects, packet)) return;
+  if (!drop_held_out(frame_, surfaces.objects, packet)) return;
   Mask lacking = apply_materials(packet, surfaces, hits.texels);
   if (const Mask hair = surfaces_.extras ? is_hair(*surfaces_.extras) : false; any(hair))
     packet.make_minor(frame_, hair, VertexKind::kFibre);
@@ -312,7 +314,7 @@ void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& brick
   fork(frame_.objects, collisions.objects, packet);
   const Mask stopped = packet.live && !collisions.go_on();
   const Mask met = packet.live;
-  drop_held_out(frame_.objects, collisions.objects, packet);
+  drop_held_out(frame_, collisions.objects, packet);
   for (const int lane : stopped && !packet.live) packet.result(lane).next.reset();
 
   // No light sampling finds a glow, so it is the path's alone, and none of its fork's.

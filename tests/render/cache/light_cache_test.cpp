@@ -63,6 +63,19 @@ TEST(LightCache, AFloorIsBarredOnlyUnderAWallThatHasADarkSide) {
   }
 }
 
+TEST(LightCache, TheLightBesideACellLeavesOutItsOwn) {
+  CellSums cells(CellLayout::kSlots);
+  add_paths(cells, matte({0, 0, 0}), 10, 1);
+  add_paths(cells, matte({1, 0, 0}), 10, 40);
+  add_paths(cells, matte({2, 0, 1}), 30, 5);
+  add_paths(cells, matte({4, 0, 0}), 10, 128);
+  add_paths(cells, matte({1, 0, 0}, {1, 0, 0}), 10, 9);
+  const LightCache table = table_from(bytes_from(cells));
+  EXPECT_EQ(table.find(matte({1, 0, 0})).value().light_beside(), 4);
+  EXPECT_EQ(table.find(matte({0, 0, 0})).value().light_beside(), 40);
+  EXPECT_EQ(table.find(matte({4, 0, 0})).value().light_beside(), 128);
+}
+
 TEST(LightCache, KnowsTheDarkestPatchAboutEachPlaceOfTheView) {
   CellSums cells(CellLayout::kSlots);
   add_paths(cells, matte({}), 20, 1);

@@ -188,6 +188,13 @@ class Layers(CacheTest):
         self.assertGreater((cached["A"] == 0).sum(), 20)
         self.assertEqual(cached.rgb[cached["A"] == 0].max(), 0)
 
+    def test_two_pictures_that_hold_each_other_out_add_up_to_the_whole(self):
+        whole, *parts = (
+            self.image(room(), spp=4, objects=[{"name": name, "holdout": True} for name in held], **CACHED).rgb
+            for held in ([], ["box"], ["walls", "lights"])
+        )
+        assert_allclose(sum(parts), whole, rtol=1e-6)
+
 
 class Odds(CacheTest):
     def test_lights_that_never_arrive_get_few_samples_and_the_others_keep_their_light(self):
