@@ -51,7 +51,9 @@ A plain frame of 64 samples has an error of 135 in the kitchen, 17.4 in `market`
 
 These trials were switches on the code that is kept, and have no commits of their own.
 
-**Thin walls.** The two sides of a wall have different keys, but the floor under it has one. So such a cell is barred, and paths go on from it. These are the shares of a lit room's light that reached a sealed one,
+### Thin walls
+
+The two sides of a wall have different keys, but the floor under it has one. So such a cell is barred, and paths go on from it. These are the shares of a lit room's light that reached a sealed one,
 with the wall along an axis, at 30 degrees, and at 12 degrees with a sixteenth of the training.
 
 | Rule | Leak, in millionths | The kitchen's error |
@@ -62,7 +64,7 @@ with the wall along an axis, at 30 degrees, and at 12 degrees with a sixteenth o
 | The same, or from an untrained one, which cast 5.4 rays a path for 3.1 | 0, 0, 17 | |
 | That higher contrast with no rule for where a path comes from. And a cell is barred if its own surface goes black beside it. The kept rule grew from this | 0, 80, 120 | 152 |
 
-What still leaks is [an open bug](bugs/light-cache-leaks-at-a-slanting-wall.md).
+Those rules [still leaked](bugs/light-cache-leaks-at-a-slanting-wall.md), and the last of them [brightened the flat](bugs/light-cache-brightens-past-barred-cells.md).
 
 **Late paths.** A white room that was seen through a tank of glass was 7% too bright, since those paths had fewer bounces left than the paths that trained their cells. Paths that have spent two bounces without being diffused now have cells of their own.
 Doing so for every path of three bounces took `market` from 3.2 to 3.6 rays a path.

@@ -11,8 +11,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
-- [A light cache is a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
-- [A light cache leaks a little light through a slanting thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
@@ -267,6 +265,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A frame that hid a payload cut to another camera](hidden-payload-changes-the-camera.md)
 - [Lights that were switched off in a payload turned the default lights on](hidden-payload-gets-default-lights.md)
 - [One holdout uncovers a stage's hidden cards](holdout-unhides-the-stages-cards.md)
+- [Passes that hold each other out did not add up with a light cache](holdouts-change-the-light-cache.md)
 - [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md)
 - [With a closed shutter, instances are not matched by their `ids`](ids-unmatched-with-closed-shutter.md)
 - [The colour space, wrap or path of an image was misread](image-spaces-misread.md)
@@ -294,6 +293,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A prototype in a library lost its light's blockers](library-prototype-loses-blockers.md)
 - [A prototype in a library lost its light's links](library-prototype-loses-links.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
+- [A light cache was a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
+- [A light cache leaked light through a thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [A control that Ferry knows for shapes is dropped on a light](light-drops-controls-of-shapes.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md)

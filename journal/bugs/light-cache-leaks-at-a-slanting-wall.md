@@ -1,19 +1,20 @@
-# A light cache leaks a little light through a slanting thin wall
+# A light cache leaked light through a thin wall
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** `test_light_cache.Walls.test_no_light_leaks_through_a_thin_wall`, at 12 degrees.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `test_light_cache.Walls.test_no_light_leaks_through_a_thin_wall`, at 12 degrees.
 
-**How it showed.** A camera sees a lit room and a sealed one, with a wall of no thickness between them. With a training of 16,384 paths the sealed room has 0.017% of its neighbour's light, and the test allows 0.01%.
-With 262,144 paths, which is the least that Ferry chooses, it has 0.008% at 30 degrees, and none if the wall runs along an axis.
+**How it showed.** A camera sees a lit room and a sealed one, with a wall of no thickness between them. With a training of 16,384 paths the sealed room had 0.017% of its neighbour's light, and the test allows 0.01%.
+It was worse if the second room was dim and not black. With 1/200 of the light it was 19% too bright, even with the wall along an axis. With `deep`, 0.1% of the light came through a wall in smoke.
 
-**Found by.** The cache's author, with that test.
+**Found by.** The cache's author, with that test. The dim room and the smoke were found while it was mended.
 
-**Cause.** Probably this: a cell is barred only by what its own block shows. Where a wall clips the corner of a block, the block has too few paths from the dark side. Looking farther within the block changed nothing.
+**Cause.** A cell is barred only if its own block shows both faces of the wall, with enough paths on the dark one. A block that holds only a sliver of the wall has too few, so about a thousandth of the light got through.
+Further rules caught most of that, but only beside a room that was a thousand times darker. Deep cells had no rule.
 
-**Fix.** None yet. Let a path go on if its cell is far brighter than the place that it comes from. That removed nearly all of the leak in a trial, but only if paths from untrained places also went on, which is most of them.
-So the training must first learn the brightness of the surfaces that the camera sees. Until then, turn the cache off where a black room lies beside a bright one.
+**Fix.** The training now also sums its paths by patches of the view, so the frame knows the true light about each pixel. A path goes on if the place where it would end is over 16 times as bright as that.
+This needs no knowledge of the wall, so it holds for deep cells too. A black room gets nothing at all. A dim one was at most 3.1% too bright, over contrasts from 8 to 200, with the smallest training that Ferry chooses.
 
-**Test.** The reproduction, which is expected to fail.
+**Test.** The reproduction, `Walls.test_a_dim_room_keeps_its_light_beside_a_bright_one` and `Deep.test_no_light_leaks_through_a_thin_wall_in_smoke`. All three were seen to fail.
 
-**Cost.** None.
+**Cost.** About 4% more variance in the kitchen, and an entry in the table for every 256 paths of the training.
 
-**Attempts to break it.** None.
+**Attempts to break it.** With only 16,384 paths a dim room was up to 8% too bright. A dark place that is narrower in the view than two patches, or 32 pixels of the training, has only the rule for walls.
