@@ -38,6 +38,7 @@ the commits that it cites.
 | [texture-pages](texture-pages.md) | Fetch a texture page, or send the hit to it? | Fetch the page, and park the hit meanwhile. | 0.07 hops a path on `street`, against 1.27 |
 | [trails](trails.md) | What more is kept, where there is room? | Runs of shaded vertices, under their first ray. | 2.2 times as fast with every light moved |
 | [transport](transport.md) | When does a message leave, and by which link? | By one flush policy, over a relay grid 24 wide. | 1.5 M messages a frame on 400 workers, down from 2.5 M |
+| [trunks](trunks.md) | What does a new production view wait for? | For the machines' ports, so all that goes between two machines now takes one link. | A simulated new view of `tavern` takes 4.3 s, down from 6.1, with eight workers on a machine |
 | [typed-rays](typed-rays.md) | How does a ray gain a field? | Each field has one meaning, and only the codec packs them, from one list. | Room for 63 parts, and an unused one costs no byte |
 
 ## Balance
@@ -88,6 +89,7 @@ the commits that it cites.
 | [film-and-counts](film-and-counts.md) † | How does each sample count exactly once? | Two workers keep each tile's exact sums, and etcd has only its count. | 530 MB of sums for a 4K frame stay out of etcd |
 | [folders-and-buckets](folders-and-buckets.md) | How does a node talk to a store that may hang? | By blocking calls on threads that nobody joins, with libcurl for S3. | A call ends after 20 s with no progress |
 | [giving-way](giving-way.md) | When is a leader or a worker with one lasting fault passed over? | Once another has shown that it would do better. | - |
+| [holding-a-stopped-job](holding-a-stopped-job.md) | What becomes of a job's rays when it stops? | Workers keep the job loaded, and give it no turns, until other work needs its memory. | A pause of two minutes retries and discards no path |
 | [hung-disks](hung-disks.md) | What if a worker's disk hangs? | Workers time their disk calls, and the leader holds an outlier down. | A frame goes on after 11 s, where it had stalled until the disk came back |
 | [job-numbers](job-numbers.md) | How does a restored farm avoid giving a number twice? | Each leader draws random runs of nine-digit numbers. | One chance in 900,000 for each run |
 | [joining-and-draining](joining-and-draining.md) † | How do workers join and leave? | A newcomer takes runs of regions from the others. A drain reuses the ordinary repairs. | Stopping a drained worker retried no path |
@@ -153,7 +155,8 @@ the commits that it cites.
 | [closest-sample](closest-sample.md) | How does a depth come from one sample, and stay exact on a farm? | Each pixel keeps the least of its hits, in an order that takes in every stored value. | 0.4% more instructions |
 | [cost-of-a-path](cost-of-a-path.md) | What is left when the profile of shading is flat? | Waits for memory, copies of records, and work done a lane at a time. | All but casting takes 0.65 to 0.74 of the time |
 | [cube-maps](cube-maps.md) | How does a sky in a cube's layout reach the renderer? | The importer resamples it by latitude and longitude. | a sun of one texel keeps its power within 5% |
-| [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals. | Seams under one level of 255, with 80 pixels of overlap |
+| [denoised-layers](denoised-layers.md) | How do denoised light groups and expressions still add up, and how is a light's halo removed? | Each is denoised alone, and the denoised beauty is then shared out to fit them; pixels near a light are denoised again without it. | The error round a bright lamp falls from 150 to 3 |
+| [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals and fades together, and that the workers keep. | 62 channels cost 2.3 times the work of a whole image, down from 7 |
 | [depth-by-kind](depth-by-kind.md) | How can a path have hundreds of vertices without paying credit for them? | They spend 65,536ths of its last credit. | A path starts with 18 credits, and not 594 |
 | [eight-hits-at-once](eight-hits-at-once.md) | Can shading use SIMD and keep its bits? | Yes, with one hit in each lane. | Whole frames 1.22 to 1.30 times as fast |
 | [film-parts](film-parts.md) | Where does a pixel keep what is not a sum? | In a list of parts behind one interface, which no other code names. | 21 files named Cryptomatte's counts, and now 3 do |
@@ -202,9 +205,12 @@ the commits that it cites.
 | [printed-shots](printed-shots.md) | How does a printed shot follow an animated file? | It has a checksum of each value, and those that still match follow the scene. | - |
 | [reading-usd-faster](reading-usd-faster.md) | How is a stage of many prims read quickly? | Forks of the translator report on stretches of it. | 50,000 meshes in 6.7 s, from 29 |
 | [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |
+| [render-passes](render-passes.md) | How do a stage's render passes share one reading, one lighting and one command? | Each pass is a shot of one scene, and a sequence of its own. | 12 readings of the stage for 36 files |
+| [shots-as-layers](shots-as-layers.md) | How does a layer render a shot's very bits, when USD rounds and rearranges its numbers? | The layer is plain USD that is read back and compared, with a note of the exact numbers that holds until it is edited. | - |
 | [stage-effort](stage-effort.md) | What do a stage's depths for each lobe, and its samples, mean to a renderer with one limit and one count? | The least numbers that give every path and as many rays as the stage asks for. | Five glass cubes showed 0.13 of the sky, and should show 0.95 |
 | [stage-units](stage-units.md) | How is a stage divided, so that an edit need not read all of it? | Into payloads and runs of siblings, each with its findings and a key. | A light's edit changes 1 key of 703 |
 | [streaming-bake](streaming-bake.md) | How is a scene larger than memory baked? | Cells are divided on disk, and each task waits for its memory. | 40 M triangles in 82 MB |
+| [studio-usd](studio-usd.md) | How do a studio's resolver and file formats load, and what then keeps a memo true? | The translator runs in the studio's Python, and every name is resolved again at each push. | 10 kinds of name are each republished in a test |
 | [switches-and-idle-controls](switches-and-idle-controls.md) | When is a control only a measure of effort, or without effect? | That depends on its value and on what the whole stage has, and `--allow` takes its name. | - |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
 | [udim-and-tx](udim-and-tx.md) | When is a UDIM tile chosen? | At import, by cutting triangles at tile borders. | 5% more triangles on a ball over 100 tiles |
@@ -219,6 +225,7 @@ the commits that it cites.
 
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
+| [blender-add-on](blender-add-on.md) | How does Blender render on the farm? | A plain render engine exports each frame as USD, and runs `ferry submit`. | - |
 | [build-and-bundle](build-and-bundle.md) | How does Ferry run with nothing installed? | A static launcher starts the bundled loader. | - |
 | [bulk-data](bulk-data.md) | How do images and uploads avoid the leader's loop? | Through a gateway on every coordinator. | A 4K fetch takes 0.04 s of that loop, down from 0.21 |
 | [client](client.md) † | How does a client get past a frozen coordinator? | It probes on a second connection, and tries each coordinator briefly at its start. | 0.23 s, down from 3.0 |
@@ -227,6 +234,7 @@ the commits that it cites.
 | [display](display.md) | How is a slow viewer kept from slowing the render? | A thread keeps its own copy, and a set of stale tiles. | No cost to the workers that could be measured |
 | [exr-output](exr-output.md) | How soon after the last sample is the file written? | Keepers compress tiles, and the client appends them during the frame. | 0.05 to 0.07 s added to a 4K frame on a local farm |
 | [going-back](going-back.md) | What does an earlier release do with a farm that a later one has led? | It exits before it changes anything. Going back means restoring a backup. | Three special cases for old programs are gone |
+| [hydra-delegate](hydra-delegate.md) | How does a lighter see the farm's picture in their own viewer, with one translator? | The delegate sends the host's unsaved layers, and the translator opens the published stage under them. | An edit costs the viewer 0.4 ms with 10 unsaved lights, and 20 ms with 1,000 |
 | [light-paths](light-paths.md) | How does a ray that stands for several lobes follow a light path expression? | Two states for each channel, and chance after the first division. | Every partition adds up to an unchanged beauty |
 | [live-files-and-unsaved-work](live-files-and-unsaved-work.md) | How does `ferry live` learn that any file of its source has changed, and lose no edit when it dies or the farm is silent? | It polls the list of files that sequences already keep, reads sources outside the session's lock, and writes each change to a locked hidden file. | Watching 5,000 files takes about 5% of a core, and keeping a change on disk about 1 ms. |
 | [live-lighting](live-lighting.md) | How does an edit reach the screen? | As a chain of ordinary jobs from coarse to fine, each of which supersedes the last. | 0.17 to 0.19 s at p95 on a local farm |

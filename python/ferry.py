@@ -21,7 +21,7 @@ import time
 import urllib.parse
 import uuid
 import zlib
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 # A frozen coordinator is soon passed over, and yet a leader with a slow disk is heard in the end.
@@ -69,9 +69,10 @@ def _error_from(refusal):
 
 
 def _options(options: Mapping[str, object]) -> list[str]:
-    """The words for `ferry`: `keep_scenes=True` is --keep-scenes, and `spp=4` is --spp=4."""
-    given = {name.replace("_", "-"): value for name, value in options.items() if value is not None and value is not False}
-    return [f"--{name}" if value is True else f"--{name}={value}" for name, value in given.items()]
+    """The words for `ferry`: `keep_scenes=True` is --keep-scenes, `spp=4` is --spp=4, and `pass_="fx"` is --pass=fx.
+    A list repeats its option."""
+    given = [(name.rstrip("_").replace("_", "-"), one) for name, value in options.items() for one in (value if isinstance(value, list) else [value])]
+    return [f"--{name}" if value is True else f"--{name}={value}" for name, value in given if value is not None and value is not False]
 
 
 class Farm:
@@ -127,15 +128,29 @@ class Farm:
     def submit_file(self, path: str | os.PathLike[str], **options: object) -> "Job":
         """Pushes and submits a folder or a file, and returns the Job once it is acknowledged. `options` are
         those of `ferry submit`. With frames="1-24" and write="sq10/beauty.####.exr" the Job is a sequence."""
+        if sum(word.startswith("--pass=") for word in _options(options)) > 1:
+            raise BadInput("several passes are several jobs, which submit_passes gives", "BAD_INPUT")
+        return self._submit_file(path, options)[0]
+
+    def submit_passes(self, path: str | os.PathLike[str], passes: Iterable[str], **options: object) -> "dict[str, Job]":
+        """As `submit_file`, for some of a stage's render passes, from one reading. It returns the Job of each.
+        `write` must have <pass> where a pass's name is to go, and shot=["lighting.json", "fog.json"] lays both files over each."""
+        names = list(passes)
+        if not names:
+            raise BadInput("name at least one pass", "BAD_INPUT")
+        return dict(zip(names, self._submit_file(path, options | {"pass_": names})))
+
+    def _submit_file(self, path: str | os.PathLike[str], options: Mapping[str, object]) -> "list[Job]":
         if "frames" in options and "write" not in options:
             raise BadInput("a sequence needs its frames, and a path to write", "BAD_INPUT")
-        return Job(self, int(self._run("submit", "--detach", *_options(options), "--", os.path.abspath(path))))
+        return [Job(self, int(line)) for line in self._run("submit", "--detach", *_options(options), "--", os.path.abspath(path)).split()]
 
     def submit(self, scene, shot=None, changes=None, frames=None, write=None, denoise=False, **order):
         """Returns the Job, once it is acknowledged.
 
         With `frames`, such as "1-24", the Job is a sequence, and the keys of `changes` are taken at each frame.
         The farm writes each file under its outputs as `write`, such as "sq10/beauty.####.exr", and may `denoise` it.
+        That is True, or the API's Denoising, such as {"draft": True, "layers": ["light_*"]}.
 
         `scene` is the name or id of one that the farm holds, and `shot` the name of one of its
         shots, by default the first. The farm lays `changes` over that as a shot file (docs/shots.md).
@@ -161,7 +176,9 @@ class Farm:
         if scene != held["id"]:
             frame["scene_name"] = held["name"]
         if frames is not None or write is not None or denoise:
-            frame["sequence"] = {"frames": str(frames if frames is not None else ""), "write": write, "denoise": denoise}
+            frame["sequence"] = {"frames": str(frames if frames is not None else ""), "write": write, "denoise": bool(denoise)}
+            if isinstance(denoise, Mapping):
+                frame["sequence"] |= {"denoise": True, "denoising": denoise}
         return self._order(frame, **order)
 
     def call(self, method, path, body=None, patience=None):
@@ -314,15 +331,15 @@ class Job:
         """A new Job that takes this finished one on to `spp` samples. `order` is as for submit."""
         return self.farm._order({"refines": self.number, "samples": spp}, **order)
 
-    def save(self, path, so_far=False, denoise=False, pilot=False, **ocio):
+    def save(self, path, so_far=False, denoise=False, pilot=False, **finishing):
         """Writes an .exr or a .png, once the job is done or else as it is `so_far`. For the
         best of `denoise`, submit the job with the changes {"aovs": ["albedo", "normal"]}.
-        `ocio`, `ocio_display`, `ocio_view` and `ocio_space` are the options of docs/colour.md.
+        Other options are those of `ferry wait`, such as denoise_draft=True and ocio_view="Raw".
         With `pilot` it writes the job's pilot picture, and raises RefusedForNow while there is none.
 
         The farm keeps sums. It takes `ferry` to develop them into the very bits of a render."""
         so_far = so_far or pilot
-        options = _options(ocio | {"output": os.fspath(path), "denoise": bool(denoise), "pilot": bool(pilot)})
+        options = _options(finishing | {"output": os.fspath(path), "denoise": bool(denoise), "pilot": bool(pilot)})
         self.farm._run("preview" if so_far else "wait", str(self.info()["job"] if so_far else self.number), *options)
 
     def _change(self, **change):

@@ -18,7 +18,7 @@ from check_units import borrowed_locals
 TOOLS = pathlib.Path(__file__).resolve().parent
 WHEELS = pathlib.Path(os.environ.get("FERRY_WHEELS", TOOLS.parent / "build/wheels")).resolve()
 MAX_LINES = 600
-CODE_FOLDERS = ("src", "tests", "bench", "tools", "deploy", "python", "examples")
+CODE_FOLDERS = ("src", "tests", "bench", "tools", "deploy", "python", "examples", "hosts")
 JOBS = int(os.environ.get("FERRY_JOBS", len(os.sched_getaffinity(0))))
 
 # glibc picks these by CPU, and changes them between versions, so their last bits vary.
@@ -131,9 +131,12 @@ def check_tidy(root):
     if not sources:
         yield "build/compile_commands.json lists none of the sources"
     # Warnings are for the compilers to give.
-    command = ["clang-tidy", "-p", "build", "--quiet", "--extra-arg=-w"]
+    command = ["clang-tidy", "--quiet", "--extra-arg=-w", "-p"]
+    commands = [[*command, "build", path] for path in sources]
+    if (hydra := root / "build-hydra/compile_commands.json").exists():  # `./run hydra` makes it.
+        commands += ([*command, hydra.parent, entry["file"]] for entry in json.loads(hydra.read_text()))
     # A fault in a header is told by every file that includes it.
-    yield from dict.fromkeys(complaints(root, ([*command, path] for path in sources)))
+    yield from dict.fromkeys(complaints(root, commands))
 
 
 CHECKS = {

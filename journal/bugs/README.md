@@ -8,14 +8,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
-- [A light cache is a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
-- [A light cache leaks a little light through a slanting thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
-- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
 ## Fixed: lost data
@@ -163,6 +159,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A subdivided face of over 128 points came out lopsided](big-ngon-subdivides-lopsided.md)
 - [A PNG or JPEG sky from Blender 5.2 was too bright and pale](blender-5-sky-is-too-bright.md)
 - [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
+- [Blender's add-on rendered some everyday scenes wrongly, with no word](blender-add-on-drops-settings.md)
 - [Brushed metal from Blender was brushed across, and turned the wrong way](blender-anisotropy-turned.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
 - [Float images of a Blender that works in ACEScg had each other's spaces](blender-images-swap-their-spaces.md)
@@ -171,6 +168,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Lamps in Blender's USD in centimetres were 10,000 times too dim](blender-lamps-in-centimetres.md)
 - [Ferry reversed the rotations that Blender exports correctly](blender-rotation-overcorrected.md)
 - [`motion:blurScale` was lost within a moving instance](blur-scale-lost-in-an-instance.md)
+- [A material that was borrowed from an instance lost its refusal](borrowed-material-loses-its-refusal.md)
 - [A bounce could step through a surface that crosses its own](bounce-steps-through-a-crossing.md)
 - [A bounce could step through a sharp fold of a closed mesh](bounce-steps-through-sharp-fold.md)
 - [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md)
@@ -266,6 +264,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A frame that hid a payload cut to another camera](hidden-payload-changes-the-camera.md)
 - [Lights that were switched off in a payload turned the default lights on](hidden-payload-gets-default-lights.md)
 - [One holdout uncovers a stage's hidden cards](holdout-unhides-the-stages-cards.md)
+- [Passes that hold each other out did not add up with a light cache](holdouts-change-the-light-cache.md)
 - [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md)
 - [With a closed shutter, instances are not matched by their `ids`](ids-unmatched-with-closed-shutter.md)
 - [The colour space, wrap or path of an image was misread](image-spaces-misread.md)
@@ -293,6 +292,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A prototype in a library lost its light's blockers](library-prototype-loses-blockers.md)
 - [A prototype in a library lost its light's links](library-prototype-loses-links.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
+- [A light cache was a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
+- [A light cache leaked light through a thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [A control that Ferry knows for shapes is dropped on a light](light-drops-controls-of-shapes.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md)
@@ -330,6 +331,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [What Ferry does not read of a .mtlx file passes in silence](materialx-unread-parts-pass.md)
 - [A volume's material in a .mtlx file is lost](materialx-volume-material-lost.md)
 - [A memo kept the name that an image's first user gave it](memo-keeps-first-label.md)
+- [A push kept an asset that a newer file had come to hide](memo-misses-an-ancestors-search.md)
 - [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
 - [A TGA file that starts at its right was mirrored](mirrored-tga.md)
 - [A missing value clip made its mesh vanish](missing-value-clip.md)
@@ -692,6 +694,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
+- [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
@@ -706,6 +709,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Damage that was found during a scrub did not have the disk verified again](damage-in-mid-scrub.md)
 - [A damaged page in the store could stop a job for good](damaged-page-beside-a-sound-one.md)
 - [One damaged ray could fail its job as too bright](damaged-ray-fails-job.md)
+- [A worker that found a damaged tile left its blobs to the slow patrol](damaged-tile-leaves-blobs-unread.md)
 - [A damaged ray could fail its job as a damaged scene](deep-errand-fails-job.md)
 - [A shot could ask for more bounces in hair and volumes than credit allows](deep-limits-unchecked.md)
 - [A stage was refused for the shutter of its default camera](default-cameras-shutter-is-refused.md)
@@ -881,6 +885,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
 - [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
+- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [Smoke was refused for a fast voxel that carried none of it](stray-speed-is-refused.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)

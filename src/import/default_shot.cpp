@@ -2,6 +2,7 @@
 
 #include "base/math/elementary.h"
 #include "geometry/slab.h"
+#include "import/exact_values.h"
 #include "shading/shot/up_axis.h"
 
 namespace ferry {
@@ -135,8 +136,10 @@ void forget_absent_names(Shot& shot, const SceneNames& names) {
   std::erase_if(shot.materials, [&](const MaterialOverride& material) {
     return !names.materials.may_have(material.name);
   });
-  std::erase_if(shot.objects,
-                [&](const ObjectSetting& object) { return !names.objects.may_have(object.name); });
+  std::erase_if(shot.objects, [&](const ObjectSetting& object) {
+    return object.name != "*" && object.name != kNameOfShotLights &&
+           !names.objects.may_have(object.name);
+  });
   for (Light& light : shot.lights) {
     for (std::optional<ObjectPatterns>* list : {&light.illuminates, &light.shadowed_by}) {
       if (!*list || (*list)->empty()) continue;
@@ -187,7 +190,7 @@ Shot complete_shot(ImportedShot imported, const SceneDescription& scene, const s
                   fmt::format("{} has no geometry to render, so only its sky and lights can show",
                               imported.is_animated ? "a frame of the scene" : "the scene"));
   }
-  return shot;
+  return with_exact_values(std::move(shot), imported.exact_values, file);
 }
 
 }  // namespace ferry

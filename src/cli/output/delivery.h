@@ -4,6 +4,8 @@
 #include "cli/options/farm_option.h"
 #include "cli/options/finishing_options.h"
 #include "cli/options/output_names.h"
+#include "cli/options/passes.h"
+#include "client/finishing/farm_denoiser.h"
 #include "client/jobs.h"
 
 namespace ferry {
@@ -24,6 +26,11 @@ class Delivery {
   const FinishingOptions& finishing() const { return finishing_; }
   // Returns a copy that has that frame's number in the names of its files.
   Delivery of(OutputFrame frame) const;
+  // Likewise for a pass. Throws BadInput if another of the passes would have the same files.
+  Delivery of(const Pass& pass, const Passes& all) const;
+  bool can_be_named_by(const Passes& passes) const {
+    return passes.can_name(output_) && passes.can_name(stats_);
+  }
 
   // Shows the job's progress until it is done, then writes what was asked for. `submitted` is when
   // this process began to submit it, if it did.
@@ -35,12 +42,15 @@ class Delivery {
   struct Arrival {
     FinishedJob finished;
     std::optional<ImageAssembler> assembler;
+    std::optional<FarmDenoiser> workers;
+    DenoisedImage* denoised = nullptr;  // If the workers have denoised it.
     bool streams_exr = false;
-    uint32_t denoised_blocks = 0;  // By the workers.
   };
 
   bool denoises() const { return finishing_.denoises() && !output_.empty(); }
-  void follow(FarmClient& farm, const pb::JobInfo& job, bool wants_tiles, Arrival& arrival) const;
+  void start_assembler(FarmClient& farm, const pb::JobInfo& job, bool is_for_workers,
+                       Arrival& arrival) const;
+  void follow(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const;
   void receive(FarmClient& farm, const pb::JobInfo& job, Arrival& arrival) const;
   bool deliver(FarmClient& farm, const FarmOption& option, uint32_t number,
                std::optional<FarmClient::Clock::time_point> submitted) const;

@@ -25,6 +25,11 @@ class LightCache {
     bool has_light() const { return word_at(8) != kBarred && word_at(8) < kHasOdds; }
     LightOdds odds() const { return LightOdds(word_at(8)); }
     Rgb light() const { return Color::decode(word_at(8)); }
+    // The light in the brightest channel of the cells that touch it, to about 1%. It is its own if
+    // none does.
+    float light_beside() const {
+      return float_of_bits(static_cast<uint32_t>(word_at(8) >> kBeside) << 16);
+    }
     Rgb slot(uint32_t number) const { return Color::decode(word_at(16 + size_t{8} * number)); }
 
    private:
@@ -47,6 +52,17 @@ class LightCache {
   uint32_t groups() const { return groups_; }
   uint32_t slots() const { return header_.slots; }
 
+  // The mean light that the training found beyond its cuts, in the darkest of the nine patches
+  // about that place of the view, whose coordinates go from 0 to 1. It is infinite if none of them
+  // had enough paths.
+  float light_about(Vec2f place) const {
+    const auto patch = [](float share, float patches, uint32_t count) {
+      return min(static_cast<uint32_t>(clamp(share, 0.0f, 1.0f) * patches), count - 1);
+    };
+    return light_about_[patch(place.y, patches_.y, rows_) * columns_ +
+                        patch(place.x, patches_.x, columns_)];
+  }
+
   void prefetch(CacheCell cell) const {
     __builtin_prefetch(start_of(home_of(scramble(cell.key()))));
   }
@@ -65,13 +81,14 @@ class LightCache {
   using Color = SharedExponent<13>;
 
   struct Header {
-    uint32_t format = 1;
+    uint32_t format = 2;
     uint32_t training_paths = 0;
     uint32_t slots = 0;
     uint32_t homes = 0;  // There are kMostProbes more entries than this.
   };
 
   static constexpr size_t kMostProbes = 64;
+  static constexpr int kBeside = 48;  // Where the leading bits of `light_beside` follow a light.
   static constexpr uint64_t kUnused = ~uint64_t{0};        // As a hash. Such an entry is barred.
   static constexpr uint64_t kBarred = 0;                   // As a light. No colour is encoded so.
   static constexpr uint64_t kHasOdds = uint64_t{1} << 63;  // The light's place has LightOdds.
@@ -87,9 +104,15 @@ class LightCache {
     return bytes_->data() + sizeof(Header) + place * entry_bytes(header_.slots);
   }
 
+  void read_patches();
+
   std::shared_ptr<const Bytes> bytes_;
   Header header_;
   uint32_t groups_;
+  Vec2f patches_;  // Across the view and down it. The last may be a part of one.
+  uint32_t columns_;
+  uint32_t rows_;
+  std::vector<float> light_about_;
 };
 
 // Makes a table's bytes, which are the same for any order and division of the cells. It takes about
@@ -98,7 +121,7 @@ class LightCacheBuilder {
  public:
   explicit LightCacheBuilder(const Shot& training);
 
-  // Takes what `settle_cells` made of some places. Each place must come once.
+  // Takes what `settle_cells` made of some whole places. Each place must come once.
   void add(const CellSums& settled);
   Bytes finish();
 
@@ -109,6 +132,7 @@ class LightCacheBuilder {
     uint32_t first_color;
   };
 
+  static uint64_t encoded_light(const CellSums& settled, size_t row);
   void keep_best_trained();
 
   LightCache::Header header_;

@@ -2,6 +2,7 @@
 
 #include "base/system/activity.h"
 #include "render/advance.h"
+#include "render/cast/shadows_of_lights.h"
 
 namespace ferry {
 namespace {
@@ -79,8 +80,8 @@ uint64_t BundleTracer::memory() const {
   return sizeof(*this) + caster_.memory() + kBytesPerRegion * map_.region_count() +
          paths_.memory() + cast_paths_.memory() + landed_.memory() + shadows_.memory() +
          cast_shadows_.memory() +
-         allocated_bytes(followers_, relit_, kept_surfaces_, landings_, arrivals_) +
-         outbox_.memory() + path_memo_.memory() + shadow_memo_.memory() + walk_memo_.memory();
+         allocated_bytes(followers_, relit_, kept_surfaces_, ends_, arrivals_) + outbox_.memory() +
+         path_memo_.memory() + shadow_memo_.memory() + walk_memo_.memory();
 }
 
 TraceOutput BundleTracer::trace(std::span<const Bundle> bundles, const Routes& routes,
@@ -237,8 +238,8 @@ void BundleTracer::follow(Attempt attempt, const PathRay& path, TrailStep from) 
   if (must_wait(path)) return launch(attempt, path);
   if (from.leaves_the_scene()) {
     land(attempt, path, {}, {.is_recalled = true});
-  } else if (const TrailStep next = from.next(); next && path_memo_.reaches(path, next)) {
-    followers_.emplace_back(InPlace([&] { return Follower{path, attempt, next}; }));
+  } else if (const TrailStep next = from.next(); next) {
+    append_ahead(followers_, InPlace([&] { return Follower{path, attempt, next}; }));
   } else {
     return launch(attempt, path);
   }
@@ -252,7 +253,9 @@ void BundleTracer::launch(Attempt attempt, const ShadowRay& shadow, const Cursor
   const uint64_t fingerprint = from ? RayRecord::fingerprint(shadow) : 0;
   if (const auto met = from ? from.recall_shadow(fingerprint) : std::nullopt) {
     ++output_.reused_shadows;
-    return advance(*frame_, shadow, {.kind = *met}, Sink{*this, attempt});
+    Hit hit{.kind = *met};
+    block_by_shot_lights(*frame_, shadow, hit);
+    return advance(*frame_, shadow, hit, Sink{*this, attempt});
   }
   shadows_.add(attempt, shadow, InPlace([&] { return Cast::of_shadow(*frame_, shadow, cursor); }),
                {from, fingerprint});
@@ -267,6 +270,7 @@ void BundleTracer::run_waves_of(size_t least) {
       const auto [region, group] = waiting_.take_largest();
       admit(region, group);
     }
+    stop_followers_at_lights();
     recall_paths();
     cast_wave();
     std::swap(paths_, cast_paths_);
@@ -279,6 +283,20 @@ void BundleTracer::run_waves_of(size_t least) {
     // The waves now hold only new rays. Clearing the table keeps it from growing through a turn.
     if (waiting_.size() == 0) caster_.carried().forget_hits();
   }
+}
+
+// A path that one of this frame's lights stops short of its step is cast after all.
+void BundleTracer::stop_followers_at_lights() {
+  path_memo_.find_stopped(
+      followers_.size(),
+      [&](size_t i) { return std::pair(&followers_[i].path, followers_[i].step); },
+      [&](size_t i) {
+        --output_.rays;
+        --output_.reused_paths;
+        launch(followers_[i].attempt, followers_[i].path);
+        followers_[i] = followers_.back();
+        followers_.pop_back();
+      });
 }
 
 // A hit's region is still needed, to shade it, and so is still worth a replica.
@@ -338,9 +356,12 @@ void BundleTracer::requeue(const Wave<Record>& wave) {
 }
 
 void BundleTracer::settle_paths() {
-  landings_.clear();
+  ends_.clear();
   arrivals_.clear();
   for (size_t i = 0; i < cast_paths_.size(); ++i) {
+    prefetch_after(cast_paths_.records, i);
+    prefetch_after(cast_paths_.casts, i);
+    prefetch_after(cast_paths_.lineages, i);
     const Attempt attempt = cast_paths_.attempts[i];
     const PathRay& path = cast_paths_.records[i];
     const Cast& cast = cast_paths_.casts[i];
@@ -364,14 +385,16 @@ bool BundleTracer::can_shade(const Hit& hit) {
 }
 
 void BundleTracer::add_landing(const Wave<PathRay>& wave, size_t i) {
-  landings_.emplace_back(wave.records[i], wave.casts[i].hit);
-  arrivals_.push_back({wave.attempts[i], &wave.casts[i].hit, &wave.lineages[i]});
+  append_ahead(ends_, wave.records[i], wave.casts[i].hit);
+  append_ahead(arrivals_, Arrival{wave.attempts[i], &wave.casts[i].hit, &wave.lineages[i]});
 }
 
 void BundleTracer::settle_shadows() {
   std::swap(shadows_, cast_shadows_);
   shadows_.clear();
+  block_by_shot_lights(*frame_, cast_shadows_.records, cast_shadows_.casts);
   for (size_t i = 0; i < cast_shadows_.size(); ++i) {
+    prefetch_after(cast_shadows_.records, i);
     const Attempt attempt = cast_shadows_.attempts[i];
     ShadowRay& shadow = cast_shadows_.records[i];
     const Cast& cast = cast_shadows_.casts[i];
@@ -434,43 +457,47 @@ void BundleTracer::land_guest(Attempt attempt, const PathRay& path, const Hit& h
 void BundleTracer::relight_followers() {
   std::swap(followers_, relit_);
   followers_.clear();
-  landings_.clear();
+  ends_.clear();
   kept_surfaces_.clear();
   for (const auto& [path, attempt, step] : relit_) {
-    landings_.emplace_back(path, Hit{.distance = step.distance()});
+    ends_.emplace_back(path, Hit{.distance = step.distance()});
     kept_surfaces_.push_back(step.surface());
     if (const TrailStep next = step.next()) next.prefetch();
   }
-  shader_.relight(landings_, kept_surfaces_);
-  for (size_t i = 0; i < relit_.size(); ++i) {
-    Landing& landing = landings_[i];
-    if (landing.lacks_page()) {  // It is a light's. The ray will be launched again.
-      park(relit_[i].attempt, landing);
-    } else if (landing.scatter.is_cut) {  // The frame that kept the step had another light cache.
-      advance(*frame_, landing, Sink{*this, relit_[i].attempt});
-    } else {
-      relit_[i].step.read_ray(landing.scatter.next);
-      advance(*frame_, landing,
-              Sink{.tracer = *this, .attempt = relit_[i].attempt, .followed = relit_[i].step});
-    }
+  shader_.relight(ends_, kept_surfaces_, [this](std::span<Landing> landings) {
+    const ScopedActivity doing(Activity::kTracing);
+    for (Landing& landing : landings) go_on_from_relit(landing);
+  });
+}
+
+void BundleTracer::go_on_from_relit(Landing& landing) {
+  const auto& [path, attempt, step] = relit_[landing.place];
+  if (landing.lacks_page()) {  // It is a light's. The ray will be launched again.
+    park(attempt, landing);
+  } else if (landing.scatter.is_cut) {  // The frame that kept the step had another light cache.
+    advance(*frame_, landing, Sink{*this, attempt});
+  } else {
+    step.read_ray(landing.scatter.next);
+    advance(*frame_, landing, Sink{.tracer = *this, .attempt = attempt, .followed = step});
   }
 }
 
 void BundleTracer::shade_landed() {
-  shader_.shade(landings_, path_memo_.surfaces_to_keep());
-  for (size_t i = 0; i < landings_.size(); ++i) {
-    Landing& landing = landings_[i];
-    const auto [attempt, hit, lineage] = arrivals_[i];
-    if (landing.lacks_page()) {
-      park(attempt, landing);
-      continue;
-    }
-    if (WalkMemo::ends_a_walk(landing)) walk_memo_.end(*landing.path);
-    const TrailStep step = path_memo_.keep(landing, *hit, *lineage);
-    advance(*frame_, landing,
-            Sink{*this, attempt, instance_to_search_first(landing), landing.hit.site, step});
-  }
+  const auto go_on = [this](std::span<Landing> landings) {
+    const ScopedActivity doing(Activity::kTracing);
+    for (Landing& landing : landings) go_on_from(landing);
+  };
+  shader_.shade(ends_, go_on, path_memo_.surfaces_to_keep());
   landed_.clear();
+}
+
+void BundleTracer::go_on_from(Landing& landing) {
+  const auto [attempt, hit, lineage] = arrivals_[landing.place];
+  if (landing.lacks_page()) return park(attempt, landing);
+  if (WalkMemo::ends_a_walk(landing)) walk_memo_.end(*landing.path);
+  const TrailStep step = path_memo_.keep(landing, *hit, *lineage);
+  advance(*frame_, landing,
+          Sink{*this, attempt, instance_to_search_first(landing), landing.hit.site, step});
 }
 
 bool BundleTracer::take_room_to_park(const std::vector<TexelRead>& reads) {
