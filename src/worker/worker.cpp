@@ -328,8 +328,8 @@ class Worker::Parts {
       keeper_.describe_duties(job, report);
     rays_.describe(job_number(job), report);
     loader_.describe(job, report);
-    if (link_.wants_accounts() || !loader_.is_planned(job_number(job)))
-      stats_.describe(job_number(job), report);
+    const bool is_traced = loader_.is_planned(job_number(job)) && !loader_.is_held(job_number(job));
+    if (link_.wants_accounts() || !is_traced) stats_.describe(job_number(job), report);
     return report;
   }
 
