@@ -23,6 +23,7 @@ the commits that it cites.
 |---|---|---|---|
 | [clamp-by-turn](clamp-by-turn.md) | Why did a clamp leave workers idle? | Open pieces kept every sample. A sample is clamped where it is traced, unless it is split. | A simulated cold frame idles 9%, down from 26% |
 | [costly-paths](costly-paths.md) | Why did fur and smoke leave 400 workers idle? | Homes hoarded paths, and the last ones hopped a thousand times. | A working frame of `regatta` takes 16 s, down from 26 |
+| [fewer-rays-and-messages](fewer-rays-and-messages.md) | What shortens a new view on a farm of any shape? | A home begins with a quarter as many paths out, and links that hurry send half as often. | A simulated new view of `tavern` takes 4.3 s, down from 6.1, with a third fewer messages |
 | [flow-control](flow-control.md) | What bounds the rays in flight? | Fixed credit at each home and a send window for each peer. Rays that cannot go on return home. | 38 frames on real machines retried no path |
 | [forwarding-rays](forwarding-rays.md) † | Do rays move, or geometry? | Rays move, peer to peer and with no stack. | 1.07 hops a path with tight boxes, 6.25 with bare cells |
 | [gathered-states](gathered-states.md) | Need every tile state have a file of its own? | Yes: gathering them was reverted. | It saved 0.1 s, and cost a quarter more disk |

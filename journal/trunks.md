@@ -44,4 +44,6 @@ The farm is cold, and has eight workers on a machine. For these runs a ray's tim
 | `tavern` | 6.06, 5.79 | 4.30, 4.45 |
 | `regatta` | 5.32, 5.60 | 3.89, 3.90 |
 
+[Fewer paths in flight](fewer-rays-and-messages.md) relieve the same ports, so with that change trunks gain less.
+
 **This gain needs several workers on a machine.** The studio's size has two, and keeps the grid. One worker with all of a machine's cores is better than either. `cloud` outlasted the time that its runs were given.

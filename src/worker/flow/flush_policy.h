@@ -10,7 +10,7 @@ namespace ferry {
 // both ends, and in the middle of a frame a ray loses nothing by waiting, because its home has
 // other paths to trace. So a worker spends messages only if it is in a hurry or has time to spare:
 //
-//   rate    = (in a hurry ? 400 x threads : 0) + idle share x 2,000    messages a second, <= 2,000
+//   rate    = (in a hurry ? 400 x threads : 0) + idle share x 1,000    messages a second, <= 1,000
 //   spacing = max(min(links / rate, 250 ms), min(4 x round trip, 500 ms))
 //
 // The round trip is long when the network or the machines are overloaded. Each link keeps the
@@ -26,7 +26,7 @@ struct FlushPolicy {
 
   Duration spacing() const {
     constexpr double kHurriedRate = 400;
-    constexpr double kIdleRate = 2000;
+    constexpr double kIdleRate = 1000;
     constexpr double kRelaxedSeconds = 0.25;
     constexpr int kRoundTripsApart = 4;
     const double hurried_rate = is_in_a_hurry ? kHurriedRate * threads : 0;
@@ -38,7 +38,7 @@ struct FlushPolicy {
 
   // The most time between two urgent batches on a link, however busy either end is.
   Duration urgent_spacing() const {
-    constexpr int64_t kUrgentRate = 1600;
+    constexpr int64_t kUrgentRate = 800;
     return std::max<Duration>(Duration(1s) * static_cast<int64_t>(links) / kUrgentRate, round_trip);
   }
 };

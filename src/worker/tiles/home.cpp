@@ -19,7 +19,11 @@ constexpr uint64_t kOvercommitment = 8;
 // A path that has started cannot be stolen, and a home learns what its paths cost only later. So it
 // has out at most one part in so many of a worker's share of a job, unless that is very few paths.
 constexpr uint64_t kPartsOfAShare = 8;
-constexpr uint64_t kFewPathsPerThread = 8192;
+constexpr uint64_t kFewPathsPerThread = 2048;
+// A new view's first paths crowd a few servers, and make several times the hops of those that start
+// once the replicas are in. So a job begins with a quarter of that many out, and may have one path
+// out for every four that have come back. See journal/fewer-rays-and-messages.md.
+constexpr uint64_t kSlowStart = 4;
 
 // A job is urgent once it has fewer paths than this left here, which is about a second's work.
 constexpr uint64_t kLastPathsPerThread = 1 << 17;
@@ -156,19 +160,20 @@ uint64_t Home::room_in_window(uint32_t job, size_t jobs) {
     return 0;
   const std::vector<uint32_t>& lineup = context_.cluster.lineup;
   const bool is_spared = !lineup.empty() && lineup.front() == job && own.deferred_bytes() == 0;
-  const uint64_t most = most_credit_for(job);
+  const uint64_t most = most_credit_for(job, own.credit_back);
   return min(window_.room({own.credit, credit_out_}, jobs, is_spared),
              most - min(most, own.credit));
 }
 
-uint64_t Home::most_credit_for(uint32_t job) const {
+uint64_t Home::most_credit_for(uint32_t job, uint64_t credit_back) const {
   const LoadedJob* loaded = loader_.ready(job);
   if (loaded == nullptr) return window_.most();
   const Frame& frame = *loaded->frame;
   const uint64_t share = uint64_t{frame.shot.window().area()} * frame.shot.samples /
                          max<size_t>(context_.cluster.live_workers.size(), 1);
-  return max(share / kPartsOfAShare, kFewPathsPerThread * context_.options.threads) *
-         frame.credit.from_camera();
+  const uint64_t most = share / kPartsOfAShare * frame.credit.from_camera();
+  return max(kFewPathsPerThread * context_.options.threads * frame.credit.from_camera(),
+             clamp(credit_back / kSlowStart, most / kSlowStart, most));
 }
 
 Home::Task* Home::open_task(const Candidates& candidates) {
@@ -312,8 +317,10 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
                           error.what());
     return restart(task, &JobCounters::untraceable_paths, true);
   }
-  release_credit(job, credit_before - attempt.credit_out());
-  window_.note_return(credit_before - attempt.credit_out());
+  const uint64_t credit_back = credit_before - attempt.credit_out();
+  release_credit(job, credit_back);
+  holdings_[job].credit_back += credit_back;
+  window_.note_return(credit_back);
   recount_split_bytes(task->second);
   if (!attempt.is_complete()) return;
   if (piece.keeper == context_.cluster.number) {

@@ -80,6 +80,7 @@ class Home {
   // One job's share of the home's credit, memory and tasks.
   struct Holding {
     uint64_t credit = 0;
+    uint64_t credit_back = 0;  // With results, since the job began here.
     uint64_t sums_bytes = 0;
     uint64_t split_bytes = 0;
     uint64_t tasks = 0;
@@ -104,7 +105,7 @@ class Home {
   }
   bool owes_the_first_a_task(std::span<const uint32_t> lineup);
   uint64_t room_in_window(uint32_t job, size_t jobs);
-  uint64_t most_credit_for(uint32_t job) const;
+  uint64_t most_credit_for(uint32_t job, uint64_t credit_back) const;
   Task* open_task(const Candidates& candidates);
   bool start_paths(Task& task, size_t jobs);
 

@@ -238,8 +238,8 @@ void expect_no_swamping(uint16_t age, size_t most_a_second) {
 
 TEST(BatchRouter, IdleSendersDoNotSwampABusyReceiver) { expect_no_swamping(kAgesInAPass, 500); }
 
-// A first pass has four times the rate of a hurry.
-TEST(BatchRouter, NorDoTheirFirstPasses) { expect_no_swamping(0, 1700); }
+// A first pass has twice the rate of a hurry.
+TEST(BatchRouter, NorDoTheirFirstPasses) { expect_no_swamping(0, 900); }
 
 TEST(BatchRouter, HurriesAgainOnceTheReceiverIsIdleEvenIfItHasNothingToSend) {
   LiveWorkers live_workers(64, kMesh);
@@ -249,8 +249,8 @@ TEST(BatchRouter, HurriesAgainOnceTheReceiverIsIdleEvenIfItHasNothingToSend) {
   for (int round = 0; round < 10; ++round) {
     const size_t before = live_workers.nodes[0].bytes_from[1];
     live_workers.send(1, 0, 50);
-    live_workers.pass(50ms);
-    EXPECT_TRUE(round < 5 || live_workers.nodes[0].bytes_from[1] == before + 50) << round;
+    live_workers.pass(100ms);  // Busy, it would allow each link a batch in 158 ms.
+    EXPECT_TRUE(round < 3 || live_workers.nodes[0].bytes_from[1] == before + 50) << round;
   }
 }
 

@@ -154,6 +154,16 @@ TEST_F(HomeTest, StartsNoMorePathsThanItsWindowUntilSomeComeBack) {
               ::testing::AllOf(::testing::Gt(0), ::testing::Le(started.back().range.paths)));
 }
 
+TEST_F(HomeTest, BeginsAJobWithFewPathsOutAndHasMoreAsTheyComeBack) {
+  worker_.trace(row_of_tiles(4, 32), {0, 1, 2, 3});
+  for (uint64_t back = 0; back < 32768;) {
+    const std::vector<Started> started = start_paths(worker_);
+    ASSERT_NEAR(count_paths(started), max<uint64_t>(2048, back / 4), 1);
+    back += count_paths(started);
+    send_credit_home(worker_, started);
+  }
+}
+
 TEST_F(HomeTest, StartsPiecesOfTheFirstJobThoughALaterOneHasAllTheRoomForSums) {
   WorkerParts small(world_, 1, 8 * kMegabyte);
   Shot shot = row_of_tiles(4, 1);
@@ -210,6 +220,12 @@ TEST_F(HomeTest, LeavesMostOfASmallJobForThievesWhileItsRaysAreAway) {
   std::vector<uint32_t> third(8);
   std::iota(third.begin(), third.end(), 0);
   large.trace(row_of_tiles(24, 16), third);
+  for (uint64_t back = 0; back < 80 * kTileSide * kTileSide;) {
+    const std::vector<Started> started = start_paths(large);
+    ASSERT_FALSE(started.empty());
+    back += count_paths(started);
+    send_credit_home(large, started);
+  }
   EXPECT_EQ(count_paths(start_paths(large)), 16 * kTileSide * kTileSide);
 }
 
