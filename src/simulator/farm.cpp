@@ -115,6 +115,10 @@ void Farm::start(Machine& machine) {
   };
   if (scenario_.relays)
     options.grid_columns = static_cast<uint32_t>(std::ceil(std::sqrt(scenario_.workers)));
+  options.machine_of = [this](const Address& address) {
+    const auto named = std::ranges::find(machines_, address, &Machine::name);
+    return named != machines_.end() ? named->domain : address;
+  };
   options.make_tracer = machine.make_tracer;
   options.open_store = open_store;
   configure_worker(options);

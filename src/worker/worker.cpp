@@ -54,7 +54,7 @@ class Worker::Parts {
                  blobs_,
                  {options_.memory, options_.threads, options_.tls_bytes}},
         router_(runtime, endpoint_, context_.cluster,
-                {context_.budget.sending, options_.threads, options_.grid_columns},
+                {context_.budget.sending, options_.threads, options_.grid_columns, options_.machine_of},
                 [this](const Run& run) { rays_.receive(run); }),
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) { describe(heartbeat); },

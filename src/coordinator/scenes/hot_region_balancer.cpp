@@ -4,6 +4,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/x.h"
 namespace ferry {
 namespace {
 
@@ -74,7 +75,7 @@ bool HotRegionBalancer::review(const Farm& farm, Instant now) {
   unassign_if([&](uint32_t, WorkerNumber assignee) {
     return !std::ranges::binary_search(farm.candidates, assignee);
   });
-  const Duration period = traffic_period(farm.candidates.size());
+  const Duration period = traffic_period(KNOB(AS, 400));
   if (is_listening_) {
     if (now - last_deal_ < 2 * period) return false;
     is_listening_ = false;
@@ -104,7 +105,7 @@ void HotRegionBalancer::deal(const Farm& farm) {
       [&](uint32_t region, WorkerNumber) { return forwarded_[region] < warm_rays(farm) / 8; });
   double busy = 0;
   for (const auto& entry : hosts_) busy += entry.second.busy;
-  const double all = max(std::accumulate(time_.begin(), time_.end(), 0.0), kBearable * busy);
+  const double all = max(std::accumulate(time_.begin(), time_.end(), 0.0), KNOB(BEAR, kBearable) * busy);
   const double fair = max(1.0, all / static_cast<double>(max<size_t>(farm.candidates.size(), 1)));
   Loads loads = weigh(farm);
   hand_back(farm, fair, loads);

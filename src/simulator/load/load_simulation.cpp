@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <sstream>
+#include <sys/wait.h>
+#include <unistd.h>
 
 #include "protocol/memory_budget.h"
 #include "protocol/stages.h"
@@ -10,6 +12,7 @@
 #include "simulator/load/subject.h"
 #include "simulator/relight.h"
 
+#include "base/x.h"
 namespace ferry::simulator {
 namespace {
 
@@ -73,6 +76,40 @@ class LoadSimulation {
     pass(8s);
     push_scene();
     farm_.network.modelled_size = subject_.modelled_size;
+    if (const char* file = std::getenv("X_VARIANTS")) {
+      std::FILE* lines = std::fopen(file, "r");
+      fmt::print("ready\n"); fflush(stdout);
+      for (int running = 0;; ++running) {
+        if (running == KNOB(JOBS, 3) && wait(nullptr) > 0) --running;
+        char line[400];
+        while (std::fgets(line, sizeof line, lines) == nullptr) { std::clearerr(lines); usleep(200'000); }
+        if (line[0] == '.') break;
+        if (fork() != 0) continue;
+        std::istringstream words(line);
+        std::vector<std::string> rounds;
+        for (std::string word; words >> word;) {
+          const size_t is = word.find('=');
+          if (is == word.npos) rounds.push_back(word);
+          else setenv(("X_" + word.substr(0, is)).c_str(), word.c_str() + is + 1, 1), label_ += " " + word;
+        }
+        ++knob_generation;
+        next_seed_ = static_cast<uint32_t>(KNOB(SEED, 0));
+        alarm(static_cast<unsigned>(KNOB(LIMIT, 900)));
+        for (const std::string& round : rounds) {
+          pass(1s * int(KNOB(PAUSE, 1)) + 37ms * next_seed_);
+          curve_.clear(); const XStats b = last_ = xs; x_port_work.clear(); x_worker_work.clear();
+          const auto c0 = clock();
+          run_round(round, LoadScenario::Fault::kNone);
+          const FrameReport& r = reports_.back();
+          if (KNOB(TERSE, 0)) fmt::print("{} {:.2f} h{:.1f} r{:.1f} m{:.0f}\n", label_, r.seconds, r.hops_a_path, (xs.other_bytes - b.other_bytes) / 1e9, (xs.batches - b.batches) / 1e3);
+          else fmt::print("{}X {:10} wall {:5.2f} render {:4.2f} pilot {:4.2f} prev {:5.2f} hops {:4.2f} ret {:4.1f}M repl {:4.2f}GB batch {:4.2f}GB {:4.0f}k empty {:3.0f}k other {:3.0f}k turns {:4.0f}k late {} ({}s) |{}\n", KNOB(CURVE, 0) ? curve_ : "", round, r.seconds, (xs.rendered - b.rendered) / 1e6 / load_.workers / load_.threads, r.pilot_seconds, r.preview_seconds, r.hops_a_path, (r.counters.returned_rays() + xs.deferred - b.deferred) / 1e6, (xs.other_bytes - b.other_bytes) / 1e9, (xs.batch_bytes - b.batch_bytes) / 1e9, (xs.batches - b.batches) / 1e3, (xs.empty - b.empty) / 1e3, (xs.others - b.others) / 1e3, (xs.turns - b.turns) / 1e3, r.troubles.late_messages, (clock() - c0) / CLOCKS_PER_SEC, label_);
+          fflush(stdout);
+        }
+        _exit(0);
+      }
+      while (wait(nullptr) > 0) {}
+      _exit(0);
+    }
     if (load_.department.artists > 0) {
       run_department();
       return reports_;
@@ -251,7 +288,7 @@ class LoadSimulation {
     std::vector<uint32_t> jobs;
     for (const std::string& view : views_of(round)) {
       reports_.push_back({view});
-      jobs.push_back(submit_final(view, load_.samples));
+      jobs.push_back(submit_final(view, KNOB(SPP, 0) > 0 ? uint32_t(KNOB(SPP, 0)) : load_.samples));
     }
     longest_queue_ = 0;
     watch(jobs.front(), fault, start);
@@ -312,10 +349,20 @@ class LoadSimulation {
     for (const Machine* machine : farm_.remaining(Machine::Role::kWorker))
       longest = max(longest, machine->running->worker->queued_ray_bytes());
     longest_queue_ = max(longest_queue_, longest);
-    const double started = paths_started(job) / load_.width / load_.height / load_.samples;
+    const double started = paths_started(job) / load_.width / load_.height / (KNOB(SPP, 0) > 0 ? KNOB(SPP, 0) : load_.samples);
     timeline_.log("load", "{:.2f} s: {:.1f}% started, {:.2f} s of work, longest queue {}",
                   seconds(timeline_.now() - start), 100 * started, busy_seconds(),
                   format_size(longest));
+    if (++ticks_ % int(KNOB(TICK, 3)) == 0) {
+      const double dt = 0.1 * KNOB(TICK, 3);
+      double queued = 0, top = 0, port = 0, top_port = 0; int hot = 0;
+      for (const Machine* machine : farm_.remaining(Machine::Role::kWorker)) queued += machine->running->worker->queued_ray_bytes();
+      for (auto [k, v] : x_worker_work) top = max(top, v), hot += v > 0.6e6 * dt;
+      for (auto [k, v] : x_port_work) top_port = max(top_port, v), port += v;
+      const auto d = [&](double XStats::*m) { return xs.*m - last_.*m; };
+      curve_ += fmt::format("  {:5.1f} start {:3.0f}% render {:3.0f}% hot {:2} top {:3.0f}% | hops {:7.0f} def {:6.0f} parked {:5.0f} turns {:5.0f} q {:5.1f}MB max {:4.1f} | batch {:5.0f} {:4.0f}MB other {:5.0f} {:4.0f}MB | port {:3.0f}% top {:3.0f}% wait {:4.1f}ms rtt {:3.0f} gap {:3.0f}\n", seconds(timeline_.now() - start), 100 * started, d(&XStats::rendered) / 1e4 / dt / load_.workers, hot, top / 1e4 / dt, d(&XStats::hops), d(&XStats::deferred), d(&XStats::parked), d(&XStats::turns), queued / 1e6, longest / 1e6, d(&XStats::batches), d(&XStats::batch_bytes) / 1e6, d(&XStats::others), d(&XStats::other_bytes) / 1e6, port * 100 / dt / (load_.workers / load_.workers_per_machine), top_port * 100 / dt, 1e3 * d(&XStats::port_wait) / (d(&XStats::port_passes) + 1), 1e3 * d(&XStats::rtt) / (d(&XStats::flushed_bytes) + 1), 1e3 * d(&XStats::wait_bytes) / (d(&XStats::flushed_bytes) + 1));
+      last_ = xs; x_port_work.clear(); x_worker_work.clear();
+    }
     if (started >= 0.95) nearly_started_at_.try_emplace(job, timeline_.now());
     if (started > load_.fault_at) {
       strike(fault);
@@ -390,6 +437,7 @@ class LoadSimulation {
   Farm farm_;
   Client client_;
   std::vector<FrameReport> reports_;
+  std::string label_, curve_; XStats last_; int ticks_ = 0;
   uint32_t round_ = 0;
   uint32_t next_seed_ = 0;
   uint32_t submits_ = 0;

@@ -2,6 +2,7 @@
 
 #include "base/math/math.h"
 
+#include "base/x.h"
 namespace ferry::simulator {
 namespace {
 
@@ -169,7 +170,8 @@ void PacketNetwork::pass(Port& port, Flight& flight) {
   const double kilobytes = static_cast<double>(flight.bytes) / kKilobyte;
   const Duration work(std::llround(port.slowness * (packets * costs_.packet_microseconds +
                                                     kilobytes * costs_.kilobyte_microseconds)));
-  const Duration time = wait_at(port) + work;
+  const Duration time = wait_at(port) + Duration(int64_t(work.count() / KNOB(PORT, 1)));
+  xs.port_wait += seconds(wait_at(port)); xs.port_passes++; x_port_work[&port] += seconds(work) / KNOB(PORT, 1);
   port.queue.emplace_back(timeline_.now() + time, packets);
   port.queued_packets += packets;
   flight.time += time;

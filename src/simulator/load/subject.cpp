@@ -5,6 +5,7 @@
 #include "simulator/load/model_tracer.h"
 #include "worker/trace/bundle_tracer.h"
 
+#include "base/x.h"
 namespace ferry::simulator {
 namespace {
 
@@ -20,14 +21,17 @@ constexpr double kRealBatchOverModels = 1.5;
 size_t modelled_size(uint32_t region_scale, double batch_scale, size_t most_region_bytes,
                      ByteView message) {
   constexpr size_t kTrailerBytes = 9;
-  if (message[message.size() - kTrailerBytes] == 1)
-    return static_cast<size_t>(static_cast<double>(message.size()) * batch_scale);
+  if (message[message.size() - kTrailerBytes] == 1) {
+    xs.batches++; xs.batch_bytes += message.size() * KNOB(BYTES, 1);
+    return static_cast<size_t>(static_cast<double>(message.size()) * batch_scale * KNOB(BYTES, 1));
+  }
   pb::Envelope envelope;
   const bool is_region =
       message.size() > kKilobyte && message.size() < most_region_bytes &&
       message[message.size() - kTrailerBytes] == 0 &&
       envelope.ParseFromArray(message.data(), static_cast<int>(message.size() - kTrailerBytes)) &&
       !envelope.response().data().empty();
+  xs.others++; xs.other_bytes += is_region ? message.size() * region_scale : message.size();
   return is_region ? message.size() * region_scale : message.size();
 }
 
@@ -55,9 +59,13 @@ class ChargedTracer final : public Tracer {
     TraceOutput output = real_.trace(bundles, routes, held);
     const uint64_t steps = meter().steps() - before;
     work_.cast_steps += steps;
-    process_.spend(Duration(static_cast<int64_t>(
-        kTurnMicroseconds + static_cast<double>(output.rays) * kRayMicroseconds +
-        static_cast<double>(steps) * kCastStepMicroseconds)));
+    double taken = 0;
+    for (const Bundle& bundle : bundles) taken += bundle.ray_count() - bundle.starts().paths, xs.started += bundle.starts().paths;
+    const double render = KNOB(COST, 3) * (static_cast<double>(output.rays) * kRayMicroseconds + static_cast<double>(steps) * kCastStepMicroseconds);
+    const double all = kTurnMicroseconds + render + taken * KNOB(HOPCOST, 3);
+    xs.rendered += render; xs.rays += output.rays; xs.taken += taken; xs.turns++; xs.parked += output.parked.size();
+    x_worker_work[&process_] += all;
+    process_.spend(Duration(static_cast<int64_t>(all)));
     return output;
   }
 

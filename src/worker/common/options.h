@@ -28,6 +28,10 @@ struct WorkerOptions {
   Generator generator;     // For bake tasks that have a recipe in place of a source.
   // The width of the relay grid. With this, a worker has 39 links among 400, and 64 among 1,000.
   uint32_t grid_columns = 24;
+  // Names the machine that a worker's address is on. The simulator's addresses do not say.
+  std::function<std::string(const Address&)> machine_of = [](const Address& address) {
+    return address.substr(0, address.rfind(':'));
+  };
   TracerFactory make_tracer;  // If set, it is used in place of BundleTracer.
   // Called, with the reason, once the worker has another number or farm than it began with. Its
   // tickets, routes and duties all name the old ones, so it must be started again, as after a kill.

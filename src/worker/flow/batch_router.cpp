@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/x.h"
 namespace ferry {
 namespace {
 
@@ -74,19 +75,20 @@ BatchRouter::Parcel& BatchRouter::open_parcel(WorkerNumber to) {
   if (parcel.link == kNoWorker) {
     // Growing a buffer from nothing, a ray at a time, would allocate a dozen times.
     parcel.runs.reserve(min<size_t>(parcel.last_size, options_.memory / parcels_.size()));
-    parcel.link = first_hop(to);
+    parcel.link = next_hop(relays_.for_own, to);
     links_[parcel.link].parcels.push_back(to);
   }
   return parcel;
 }
 
-WorkerNumber BatchRouter::first_hop(WorkerNumber to) const {
-  if (to >= first_hops_.size()) return to;
+WorkerNumber BatchRouter::next_hop(const std::vector<FirstHops>& hops, WorkerNumber to) const {
+  if (generation_ != knob_generation) const_cast<BatchRouter*>(this)->on_live_workers_change();
+  if (to >= hops.size()) return to;
   const auto round_trip_of = [this](WorkerNumber peer) {
     const auto link = links_.find(peer);
     return link != links_.end() ? link->second.round_trip : round_trip_;
   };
-  const auto [usual, other] = first_hops_[to];
+  const auto [usual, other] = hops[to];
   const double congestion = congestion_of(round_trip_of(usual), round_trip_of(other));
   return keeps_its_relay(to, congestion) ? usual : other;
 }
@@ -169,7 +171,7 @@ void BatchRouter::take(const Run& run) {
 bool BatchRouter::is_stalled(WorkerNumber to) const {
   const Transport& transport = endpoint_.transport();
   if (transport.backlog() <= 2 * options_.memory) return false;
-  return std::ranges::any_of(std::array{to, first_hop(to)}, [&](WorkerNumber peer) {
+  return std::ranges::any_of(std::array{next_hop(relays_.for_others, to), next_hop(relays_.for_own, to)}, [&](WorkerNumber peer) {
     const Address* address = cluster_.address_of(peer);
     return address != nullptr && transport.backlog(*address) > kFullBatchBytes;
   });
@@ -178,21 +180,14 @@ bool BatchRouter::is_stalled(WorkerNumber to) const {
 // A relay has no backpressure on its senders, so it drops parcels for a link that has stalled.
 void BatchRouter::relay(WorkerNumber to, ByteView parcel, bool is_urgent) {
   if (is_stalled(to)) return report_loss();
-  append(links_[to].relayed, parcel);
-  note_added(to, parcel.size(), is_urgent);
+  const WorkerNumber next = next_hop(relays_.for_others, to);
+  append(links_[next].relayed, parcel);
+  note_added(next, parcel.size(), is_urgent);
 }
 
 void BatchRouter::on_live_workers_change() {
-  first_hops_.clear();
-  for (const auto& [number, peer] : cluster_.live_workers) {
-    while (first_hops_.size() <= number) {
-      const auto to = static_cast<WorkerNumber>(first_hops_.size());
-      first_hops_.push_back(next_on_grid(cluster_, options_.grid_columns, to));
-    }
-  }
-  neighbours_ = std::ranges::count_if(cluster_.live_workers, [&](const auto& peer) {
-    return peer.first != cluster_.number && first_hops_[peer.first].front() == peer.first;
-  });
+  generation_ = knob_generation;
+  relays_ = Relays(cluster_, options_.grid_columns, options_.machine_of);
   if (owes_a_stranger_) report_loss();
   owes_a_stranger_ = false;
 }
@@ -225,6 +220,7 @@ void BatchRouter::set_urgent_jobs(std::span<const uint32_t> jobs, bool is_idle) 
 void BatchRouter::flush(WorkerNumber peer) {
   Link& link = links_.at(peer);
   if (link.bytes > 0) link.last_used = runtime_.now();
+  if (link.bytes == 0) xs.empty++; else xs.wait_bytes += seconds(runtime_.now() - link.last_sent), xs.flushed_bytes++, xs.rtt += seconds(round_trip_);
   Bytes batch = std::exchange(link.relayed, {});
   batch.reserve(link.bytes + kKilobyte);
   for (const WorkerNumber to : std::exchange(link.parcels, {})) pack(to, batch);
@@ -305,7 +301,12 @@ Instant BatchRouter::due(const Link& link) const {
   const Instant usual = link.last_sent + std::max(own, link.asked);
   if (!link.is_urgent) return usual;
   // The receiver may be hearing from all its neighbours, however few links this worker uses.
-  const FlushPolicy policy{.links = max(links_.size(), neighbours_), .round_trip = round_trip_};
+  const FlushPolicy policy{.links = max(links_.size(), relays_.neighbours), .round_trip = round_trip_};
+  if (KNOB(BUSY, 0) > 0) {
+    const double idle = (urgent_jobs_.empty() ? idle_share_ : urgent_idle_share_).at(runtime_.now());
+    const Duration gap(int64_t(1e6 * policy.links / (KNOB(BUSY, 0) + idle * (1600 - KNOB(BUSY, 0)))));
+    return std::min(usual, link.last_urgent + std::max(gap, round_trip_));
+  }
   return std::min(usual, link.last_urgent + policy.urgent_spacing());
 }
 

@@ -3,7 +3,7 @@
 #include "protocol/wire/ray_batch.h"
 #include "worker/common/context.h"
 #include "worker/flow/flush_policy.h"
-#include "worker/flow/relay_grid.h"
+#include "worker/flow/relays.h"
 
 namespace ferry {
 
@@ -28,6 +28,7 @@ class BatchRouter {
     uint64_t memory = 0;  // The limit on bytes that wait here or in the transport.
     uint32_t threads = 1;
     uint32_t grid_columns = 1;
+    MachineOf machine_of = std::identity();
   };
 
   BatchRouter(Runtime& runtime, Endpoint& endpoint, const ClusterView& cluster,
@@ -83,7 +84,7 @@ class BatchRouter {
   };
 
   Parcel& open_parcel(WorkerNumber to);
-  WorkerNumber first_hop(WorkerNumber to) const;
+  WorkerNumber next_hop(const std::vector<FirstHops>& hops, WorkerNumber to) const;
   void take(const Run& run);
   void note_added(WorkerNumber peer, size_t bytes, bool is_urgent);
   void hear(const Trailer& trailer, bool has_parcels);
@@ -112,11 +113,10 @@ class BatchRouter {
   bool is_in_a_hurry_ = false;
   std::vector<uint32_t> urgent_jobs_;
   IdleShare urgent_idle_share_;
-  std::vector<FirstHops> first_hops_;          // Indexed by destination.
+  Relays relays_; int generation_ = 0;
   std::vector<Parcel> parcels_;                // Indexed by destination.
   std::map<WorkerNumber, Link> links_;         // Only the links in recent use.
   std::map<WorkerNumber, Instant> shortcuts_;  // When each link off the grid was last used.
-  size_t neighbours_ = 0;                      // The workers that it reaches with no relay.
   size_t bytes_ = 0;
   Duration round_trip_{};
   CoalescingTimer loss_report_;

@@ -1,5 +1,6 @@
 #include "worker/flow/congestion_control.h"
 
+#include "base/x.h"
 namespace ferry {
 namespace {
 
@@ -39,6 +40,7 @@ void CongestionControl::forward(WorkerNumber to, const Run& rays) {
 
   JobCounters& counters = stats_.counters(rays.ticket.job);
   counters.hops += going.rays;
+  xs.hops += going.rays; xs.deferred += all.rays - going.rays;
   if (going.rays > 0)
     counters.ray_bytes +=
         router_.add(to, {rays.ticket, RunKind::kRays, rays.records.first(going.bytes)});
@@ -96,7 +98,7 @@ void CongestionControl::send_probe(WorkerNumber to, RunKind kind, const Ticket& 
 }
 
 uint64_t CongestionControl::long_queue() const {
-  return min(max(meter_.taken_in_a_period(), kLeastLongQueuePerThread * context_.options.threads),
+  return min<uint64_t>(max<uint64_t>(meter_.taken_in_a_period(), KNOB(LQ, kLeastLongQueuePerThread) * context_.options.threads),
              context_.budget.queued_rays() / kTypicalRayBytes / 2 + 1);
 }
 
@@ -110,7 +112,7 @@ QueueLength CongestionControl::queue_before(const Ticket& ticket) const {
 uint64_t CongestionControl::first_window() const {
   const uint64_t inflow = min(context_.budget.rays / kTypicalRayBytes,
                               kFirstInflowPerThread * context_.options.threads);
-  return inflow / max<size_t>(context_.cluster.live_workers.size(), 1);
+  return KNOB(FIRSTWIN, 1) * inflow / max<size_t>(context_.cluster.live_workers.size(), 1);
 }
 
 }  // namespace ferry

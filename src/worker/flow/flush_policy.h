@@ -4,6 +4,7 @@
 
 #include "runtime/runtime.h"
 
+#include "base/x.h"
 namespace ferry {
 
 // When a batch that is not full may leave. A message costs as much CPU time as hundreds of rays, at
@@ -25,10 +26,10 @@ struct FlushPolicy {
   Duration round_trip{};
 
   Duration spacing() const {
-    constexpr double kHurriedRate = 400;
-    constexpr double kIdleRate = 2000;
+    const double kHurriedRate = KNOB(HURRIED, 400);
+    const double kIdleRate = 1.25 * KNOB(U, 1600);
     constexpr double kRelaxedSeconds = 0.25;
-    constexpr int kRoundTripsApart = 4;
+    const int kRoundTripsApart = KNOB(RTTS, 4);
     const double hurried_rate = is_in_a_hurry ? kHurriedRate * threads : 0;
     const double rate = std::clamp(hurried_rate + idle_share * kIdleRate, 1.0, kIdleRate);
     const double affordable = std::min(static_cast<double>(links) / rate, kRelaxedSeconds);
@@ -38,8 +39,8 @@ struct FlushPolicy {
 
   // The most time between two urgent batches on a link, however busy either end is.
   Duration urgent_spacing() const {
-    constexpr int64_t kUrgentRate = 1600;
-    return std::max<Duration>(Duration(1s) * static_cast<int64_t>(links) / kUrgentRate, round_trip);
+    constexpr int64_t kUrgentRate0 = 1600; (void)kUrgentRate0; const int64_t kUrgentRate = KNOB(U, 1600);
+    return std::max<Duration>(Duration(1s) * static_cast<int64_t>(links) / kUrgentRate, int(KNOB(URTT, 1)) * round_trip);
   }
 };
 

@@ -4,6 +4,7 @@
 #include "runtime/runtime.h"
 #include "worker/replicas/replica_cache.h"
 
+#include "base/x.h"
 namespace ferry {
 
 // Chooses a worker's replicas by the visits of rays, as in the ski rental problem: to forward a
@@ -61,7 +62,7 @@ class RentOrBuy {
  private:
   static constexpr float kFewVisits = 4;
 
-  float price(uint64_t bytes) const { return static_cast<float>(bytes) / rent_bytes_; }
+  float price(uint64_t bytes) const { return static_cast<float>(bytes * KNOB(PRICE, 1)) / rent_bytes_; }
   float visits(uint32_t region) const;
   bool has_paid(uint32_t region, float share) const;
   float worth(uint32_t region) const;

@@ -3,6 +3,7 @@
 #include "protocol/stages.h"
 #include "protocol/view.h"
 
+#include "base/x.h"
 namespace ferry {
 namespace {
 
@@ -142,7 +143,7 @@ void Replicator::apply(const pb::Heat& heat) {
 void Replicator::describe(pb::Heartbeat& heartbeat, double congestion) {
   const Instant now = context_.runtime.now();
   const bool is_traced = planned_.servers(index_) != nullptr;
-  const bool is_due = now - last_told_ >= traffic_period(context_.cluster.live_workers.size());
+  const bool is_due = now - last_told_ >= traffic_period(KNOB(AS, 400));
   if (room().copied == 0 || (is_traced ? !is_due : heat_.empty())) return;
   last_told_ = now;
   pb::Traffic& traffic = *heartbeat.add_traffic();
@@ -210,7 +211,7 @@ void Replicator::inherit(const Replicator& other) {
 }
 
 void Replicator::review_soon() {
-  next_review_.start(context_.runtime, kReviewPeriod, [this] { review(); });
+  next_review_.start(context_.runtime, 1ms * int(KNOB(REV, 50)), [this] { review(); });
 }
 
 // Returns false if the plans have not said who serves the regions.
@@ -315,7 +316,8 @@ bool Replicator::may_fetch_more() const {
     timely += size_t{now - fetch.since < kOverdue};
   }
   if (is_idle()) return fetches_.size() < kIdleFetches;
-  if (now < previewing_until_ && timely >= kFetchesDuringAPreview) return false;
+  if (KNOB(FETCHES, 0) > 0) return fetches_.size() < KNOB(FETCHES, 0);
+  if (now < previewing_until_ && timely >= KNOB(PF, 2)) return false;
   return fetches_.size() < kLeastFetches ||
          (fetches_.size() < kMostFetches && bytes < context_.budget.sending);
 }

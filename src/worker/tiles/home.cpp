@@ -3,6 +3,7 @@
 #include "base/utf8.h"
 #include "worker/tiles/pool_share.h"
 
+#include "base/x.h"
 namespace ferry {
 namespace {
 
@@ -38,6 +39,7 @@ constexpr uint32_t kMostImpossibilities = 10;
 // For this long after a worker's death, the statistics blame retries on that death.
 constexpr Duration kAftermath = 5s;
 
+std::map<std::pair<const void*, uint32_t>, uint64_t> x_back;
 uint64_t storable_credit(const MemoryBudget& budget) { return budget.rays / 2 / kTypicalRayBytes; }
 
 }  // namespace
@@ -167,7 +169,9 @@ uint64_t Home::most_credit_for(uint32_t job) const {
   const Frame& frame = *loaded->frame;
   const uint64_t share = uint64_t{frame.shot.window().area()} * frame.shot.samples /
                          max<size_t>(context_.cluster.live_workers.size(), 1);
-  return max(share / kPartsOfAShare, kFewPathsPerThread * context_.options.threads) *
+  if (KNOB(SLOW, 0) > 0)
+    return min<uint64_t>(max(share / kPartsOfAShare, kFewPathsPerThread) * frame.credit.from_camera(), max<uint64_t>(KNOB(SLOW, 0) * frame.credit.from_camera(), x_back[{this, job}] / KNOB(RATIO, 4)));
+  return max<uint64_t>(share / KNOB(PARTS, 8), KNOB(FEW, kFewPathsPerThread) * context_.options.threads) *
          frame.credit.from_camera();
 }
 
@@ -313,6 +317,7 @@ void Home::add_results_to(Tasks::iterator task, ByteView records) {
     return restart(task, &JobCounters::untraceable_paths, true);
   }
   release_credit(job, credit_before - attempt.credit_out());
+  x_back[{this, job}] += credit_before - attempt.credit_out();
   window_.note_return(credit_before - attempt.credit_out());
   recount_split_bytes(task->second);
   if (!attempt.is_complete()) return;

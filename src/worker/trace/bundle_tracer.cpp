@@ -3,6 +3,7 @@
 #include "base/system/activity.h"
 #include "render/advance.h"
 
+#include "base/x.h"
 namespace ferry {
 namespace {
 
@@ -21,7 +22,7 @@ uint32_t straggler_rent(std::span<const Bundle> bundles) {
   constexpr size_t kVisitsForATurn = 1024;
   size_t rays = 1;
   for (const Bundle& bundle : bundles) rays += bundle.ray_count();
-  return rays <= kFewRays ? static_cast<uint32_t>(kVisitsForATurn / rays) : 0;
+  return rays <= kFewRays ? static_cast<uint32_t>(KNOB(STRAG, 1) * kVisitsForATurn / rays) : 0;
 }
 
 }  // namespace
@@ -195,7 +196,7 @@ void BundleTracer::resume(Attempt attempt, const Record& record, const Cast& cas
                           Wave<Record>& wave) {
   const Site next = cast.cursor.site;
   if (next == kNoSite || route_to(next) == self_) return wave.add(attempt, record, cast);
-  retries_.count(next);
+  if (KNOB(RETRY, 1)) retries_.count(next);
   forward(attempt, route_to(next), record, cast);
 }
 
@@ -206,7 +207,7 @@ void BundleTracer::resume_unborn(Attempt attempt, RayKey key, std::optional<Scou
       (!last || last->pixel != key.pixel))
     last = Scouted{key.pixel, first_region_if_abroad(start_path(*frame_, key).ray)};
   if (!last || !last->abroad) return launch(attempt, start_path(*frame_, key));
-  retries_.count(*last->abroad);
+  if (KNOB(RETRY, 1)) retries_.count(*last->abroad);
   outbox_.forward(attempt, routes_->workers[*last->abroad], PathRay{.key = key}, Hit{}, Cursor{});
 }
 

@@ -3,6 +3,7 @@
 #include "base/system/activity.h"
 #include "worker/trace/previews_first.h"
 
+#include "base/x.h"
 namespace ferry {
 namespace {
 
@@ -212,7 +213,7 @@ bool RayPlane::may_start_short_turn() {
     pump_after(next_short_turn_ - now);
     return false;
   }
-  next_short_turn_ = now + kShortTurnSpacing / context_.options.threads;
+  next_short_turn_ = now + Duration(int64_t(KNOB(SHORT, 1) * kShortTurnSpacing.count())) / context_.options.threads;
   return true;
 }
 

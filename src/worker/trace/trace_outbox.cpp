@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/x.h"
 namespace ferry {
 
 TraceOutbox::Attempt TraceOutbox::enter(const Ticket& ticket) {
@@ -55,7 +56,7 @@ void TraceOutbox::write_results(const Account& account, RunBuffer& runs) {
     merger_.add_first_hit(first_hits_[i].pixel, first_hits_[i].value);
   for (uint32_t i = account.last_split; i != kNoEntry; i = splits_[i].previous)
     merger_.note_split({splits_[i].pixel, splits_[i].value});
-  merger_.take(runs.records());
+  if (!merger_.take(runs.records()) && KNOB(NOEMPTY, 0)) return;
   runs.end_run(account.ticket.home, account.ticket, RunKind::kResults);
 }
 

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+
+#include "worker/flow/relay_grid.h"
+
+namespace ferry {
+
+// Workers with the same answer share a machine, so a message between them uses no network.
+using MachineOf = std::function<std::string(const Address&)>;
+
+// Where one worker sends each parcel next. It uses the grid of relay_grid.h, unless the farm has so
+// many workers on a machine that gates need fewer links.
+//
+// With gates, all that goes from one machine to another takes one link, between a worker on each.
+// A parcel goes to its machine's gate, across the network once, and on to its destination. So among
+// 400 workers on 50 machines, a worker has 13 links and not 39, and a machine's port carries a sixth
+// of the links and half of the bytes. No machine handles the parcels of two others. Where there are
+// few machines, each pair has several links, so that every worker is some link's gate.
+//
+// Workers need not agree on any of this. A relay sends a parcel only to a worker on its
+// destination's machine, or to the destination if that is on its own.
+struct Relays {
+  Relays() = default;
+  Relays(const ClusterView& cluster, uint32_t grid_columns, const MachineOf& machine_of);
+
+  // Both are indexed by destination.
+  std::vector<FirstHops> for_own;
+  std::vector<FirstHops> for_others;
+  size_t neighbours = 0;  // The workers that it has links to.
+};
+
+}  // namespace ferry
