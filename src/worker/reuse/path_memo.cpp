@@ -29,16 +29,17 @@ std::span<const PathMemo::Answer> PathMemo::recall(std::span<const PathRay> rays
     } else if (const std::optional<TrailStart> start = TrailStart::of(answer.hit)) {
       answer.trail = find(*start);
       if (answer.trail) {
-        on_trails_.push_back(&answer);
+        on_trails_.push_back(&answer - answers_.data());
       } else {
         answer.ray = kUnknown;
       }
     }
   }
+  const auto on_trail = [&](size_t i) -> Answer& { return answers_[on_trails_[i]]; };
   find_stopped(
       on_trails_.size(),
-      [&](size_t i) { return std::pair(&rays[on_trails_[i]->ray], on_trails_[i]->trail); },
-      [&](size_t i) { on_trails_[i]->ray = kUnknown; });
+      [&](size_t i) { return std::pair(&rays[on_trail(i).ray], on_trail(i).trail); },
+      [&](size_t i) { on_trail(i).ray = kUnknown; });
   std::erase_if(answers_, [&](const Answer& answer) { return answer.ray == kUnknown; });
   return answers_;
 }

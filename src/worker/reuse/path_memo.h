@@ -58,7 +58,7 @@ class PathMemo {
   CarriedInstances& carried_;
   std::optional<uint64_t> terms_;
   std::vector<Answer> answers_;
-  std::vector<Answer*> on_trails_;
+  std::vector<size_t> on_trails_;  // The places of those that have a trail.
   Unsaved hits_;
   Unsaved starts_;
   KeptSurfaces surfaces_;
