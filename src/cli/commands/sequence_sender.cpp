@@ -47,6 +47,7 @@ SequenceSender::SequenceSender(const SequenceOptions& options, const FramesOptio
   pb::SequenceOrder terms;
   terms.set_frames(frames.text());
   terms.set_denoise(order.finishing().denoises());
+  if (terms.denoise()) *terms.mutable_denoising() = order.finishing().denoising();
   terms.set_keep_scenes(options.keeps_scenes);
   passes.require_apart(options.write.value());
   for (const Pass& pass : passes.all()) {
