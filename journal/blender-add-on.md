@@ -10,6 +10,21 @@ A final frame should also be an ordinary job, which outlasts a crash of Blender,
 
 The settings of a scene cannot name a program, a farm or an option, since a `.blend` file may be a stranger's.
 
+## Which shader nodes are exported
+
+Each output of each shader node of Blender 4.5.0 was exported alone, with its inputs linked, and the MaterialX was read. Then 131 squares, each with one node and one choice of its setting, were rendered by Cycles and by Ferry.
+
+| What the exporter does | Examples |
+|---|---|
+| It drops the node, and says so only in its log. | Voronoi, Brick, Magic, Sky, Toon and hair BSDFs |
+| It writes a constant. | Color Ramp, Attribute, Color Attribute, Light Path, Ambient Occlusion, Displacement, most outputs of Geometry |
+| It passes an input on. | Curves, Fresnel, Layer Weight, Bevel |
+| It writes something else. | Noise, Tangent, generated coordinates as uv, every blend of colours as Mix, HSL as HSV, every projection of an image as flat, seven operations of Math and Vector Math |
+
+So the log could not serve, and neither could a list of types alone. The add-on lists the types that are kept, and the outputs and choices of those that are not.
+Checker, Gradient and Wave were like Cycles on uv, but are refused, since the exporter gives them uv where Cycles has generated coordinates. Vector Rotate differed about X and Y, so only Z is let through.
+The BSDFs, Bump and Normal Map were judged only by their MaterialX. Settings other than a node's main choice, such as a normal map's space or an image's extension, were not tried.
+
 ## Wrong guesses
 
 The tests compare each kind of view with Cycles, and that showed the first two.
@@ -17,6 +32,7 @@ The tests compare each kind of view with Cycles, and that showed the first two.
 - The exporter was taken to play the animation. It writes the values that were last set, so the first frame of a render had an object where its last key had left it. The add-on now sets the frame first.
 - An engine's `resolution_x` was taken to be that of the region. It is that of the whole frame.
 - The exporter leaves out an orthographic camera, and one that is disabled in renders. So the camera goes in the shot.
+- The exporter was taken to skip a muted node. It writes the node as if it were active, so the add-on links around it during the export.
 
 ## What is left
 

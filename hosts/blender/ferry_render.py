@@ -1,6 +1,7 @@
 """A render engine for Blender. It exports the frame as USD, and has `ferry` render that on a farm. See docs/hosts.md."""
 
 import concurrent.futures
+import contextlib
 import functools
 import json
 import math
@@ -29,6 +30,25 @@ OWN_TAB = "render"
 DEFAULT_COLOR = (0.8, 0.8, 0.8)  # Blender's, for a surface with no material.
 RAYS = ("camera", "diffuse", "glossy", "transmission", "volume_scatter", "shadow")
 EXPORTED_WORLD_NODES = {"OUTPUT_WORLD", "BACKGROUND", "TEX_ENVIRONMENT", "MAPPING", "TEX_COORD", "REROUTE"}
+# What Blender 4.5 writes as MaterialX with its meaning kept. journal/blender-add-on.md says how that was found.
+EXPORTED_NODES = {
+    *("BSDF_DIFFUSE", "BSDF_GLASS", "BSDF_GLOSSY", "BSDF_METALLIC", "BSDF_PRINCIPLED", "BSDF_REFRACTION", "BSDF_SHEEN", "BSDF_TRANSLUCENT"),
+    *("BSDF_TRANSPARENT", "EMISSION", "SUBSURFACE_SCATTERING", "ADD_SHADER", "MIX_SHADER"),
+    *("RGB", "VALUE", "TEX_IMAGE", "TEX_COORD", "UVMAP", "NEW_GEOMETRY", "NORMAL", "BUMP", "NORMAL_MAP"),
+    *("BLACKBODY", "BRIGHTCONTRAST", "COMBINE_COLOR", "GAMMA", "HUE_SAT", "INVERT", "MIX", "RGBTOBW", "SEPARATE_COLOR"),
+    *("CLAMP", "COMBXYZ", "MAPPING", "MAP_RANGE", "MATH", "SEPXYZ", "VECTOR_ROTATE", "VECT_MATH"),
+}
+# Of these nodes, it writes only some outputs, or loses some choices of a setting.
+EXPORTED_OUTPUTS = {"TEX_COORD": {"UV", "Object", "Normal"}, "NEW_GEOMETRY": {"Position", "Normal"}}
+LOST_CHOICES = {
+    "MATH": ("operation", {"COMPARE", "SMOOTH_MAX", "ARCTANGENT"}),
+    "VECT_MATH": ("operation", {"REFLECT", "REFRACT", "POWER", "SIGN"}),
+    "VECTOR_ROTATE": ("rotation_type", {"AXIS_ANGLE", "X_AXIS", "Y_AXIS", "EULER_XYZ"}),
+    "MAP_RANGE": ("interpolation_type", {"SMOOTHERSTEP"}),
+    "COMBINE_COLOR": ("mode", {"HSL"}),
+    "SEPARATE_COLOR": ("mode", {"HSL"}),
+    "TEX_IMAGE": ("projection", {"BOX", "SPHERE", "TUBE"}),
+}
 
 # Only the main thread may export, and a window renders on another.
 _errands: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
@@ -220,7 +240,7 @@ def _command(*words: object) -> list[str]:
 
 def _export(scene: Any, view_layer: Any, stage: pathlib.Path) -> None:
     has_unsaved_images = any(image.users and (image.source == "GENERATED" or image.is_dirty) for image in bpy.data.images)
-    with bpy.context.temp_override(scene=scene, view_layer=view_layer):
+    with bpy.context.temp_override(scene=scene, view_layer=view_layer), _muted_nodes_bypassed():
         scene.frame_set(scene.frame_current, subframe=scene.frame_subframe)  # The exporter plays no animation itself.
         outcome = bpy.ops.wm.usd_export(
             filepath=str(stage),
@@ -234,6 +254,27 @@ def _export(scene: Any, view_layer: Any, stage: pathlib.Path) -> None:
     if outcome != {"FINISHED"} or not stage.exists():
         raise RuntimeError("Blender could not export the scene as USD")
     _give_default_color(stage)
+
+
+@contextlib.contextmanager
+def _muted_nodes_bypassed() -> Iterator[None]:
+    """The exporter takes no notice that a node is muted, so links go around each such node meanwhile."""
+    trees = [material.node_tree for material in bpy.data.materials if material.node_tree] + [group for group in bpy.data.node_groups if group.type == "SHADER"]
+    links = (link for tree in trees for link in tree.links if link.from_node.mute and link.is_valid and not link.is_muted)
+    detours = [(link.id_data, link.from_socket, link.to_socket, _source_of(link.to_socket), _bypass_to(link.from_socket)) for link in links]
+    with contextlib.ExitStack() as undo:
+        for tree, muted, reader, source, bypass in detours:
+            if bypass and not source and reader.type != "SHADER":  # Cycles then reads zero, and not the input's own value.
+                zero = tree.nodes.new("ShaderNodeValue")
+                undo.callback(tree.nodes.remove, zero)
+                source = zero.outputs[0]
+                source.default_value = 0
+            undo.callback(tree.links.new, muted, reader)
+            if source:
+                tree.links.new(source, reader)
+            else:
+                tree.links.remove(reader.links[0])
+        yield
 
 
 def _give_default_color(file: pathlib.Path) -> None:
@@ -289,17 +330,76 @@ def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
             yield from (("lights", f"the {what} of {thing.name}") for what in _omissions_of_lamp(thing))
         elif _is_set_apart(thing, depsgraph.view_layer):
             yield "visibility", f"the ray visibility, holdout or shadow catching of {thing.name}"
-    surfaces = (thing for thing in things if thing.type != "VOLUME")
-    for material in dict.fromkeys(slot.material for thing in surfaces for slot in thing.material_slots):
-        for link in _links_of(material):
-            if link.from_node.type == "HOLDOUT":
-                yield "visibility", f"the holdout in the material {material.name}"
-            if link.to_socket.name == "Volume":
-                yield "volumes", f"the volume of the material {material.name}"
+    slots = (slot for one in depsgraph.object_instances if one.object.type != "VOLUME" for slot in one.object.material_slots)
+    for material in dict.fromkeys(slot.material.original for slot in slots if slot.material):
+        yield from ((kind, f"the {what} the material {material.name}") for kind, what in dict.fromkeys(_omissions_of_material(material)))
     for node in {link.from_node for link in _links_of(scene.world) if link.from_node.type not in EXPORTED_WORLD_NODES}:
         yield "lights", f"the world's node {node.name}"
     if (seen := getattr(scene.world, "cycles_visibility", None)) and not all(getattr(seen, ray, True) for ray in (*RAYS, "scatter")):
         yield "lights", "the world's ray visibility"
+
+
+def _omissions_of_material(material: Any) -> Iterator[tuple[str, str]]:
+    end = material.node_tree.get_output_node("CYCLES") if _links_of(material) else None
+    if not end:
+        return
+    if end != material.node_tree.get_output_node("ALL"):
+        yield "materials", "output for Cycles alone of"
+    for kind, name in (("volumes", "Volume"), ("materials", "Displacement")):
+        if any(_outputs_feeding(end.inputs[name])):
+            yield kind, f"{name.lower()} of"
+    for output in _outputs_feeding(end.inputs["Surface"]):
+        node = output.node
+        if node.type == "HOLDOUT":
+            yield "visibility", "holdout in"
+        elif node.type not in EXPORTED_NODES:
+            yield "materials", f"node {node.name} in"
+        elif output.name not in EXPORTED_OUTPUTS.get(node.type, {output.name}):
+            yield "materials", f"output {output.name} of the node {node.name} in"
+        elif choice := _lost_choice_of(node):
+            yield "materials", f"choice {choice} of the node {node.name} in"
+
+
+def _lost_choice_of(node: Any) -> str | None:
+    if node.type == "MIX" and node.data_type == "RGBA" and node.blend_type != "MIX":
+        return str(node.blend_type)
+    setting, lost = LOST_CHOICES.get(node.type, ("type", set()))
+    return str(getattr(node, setting)) if getattr(node, setting) in lost else None
+
+
+def _source_of(socket: Any) -> Any:
+    """The output that an input reads, behind any muted nodes, or None."""
+    link = next((link for link in socket.links if link.is_valid and not link.is_muted), None)
+    if not link or not link.from_node.mute:
+        return link and link.from_socket
+    bypass = _bypass_to(link.from_socket)
+    return bypass and _source_of(bypass)
+
+
+def _bypass_to(output: Any) -> Any:
+    """The input that a muted node passes to this output, or None."""
+    return next((link.from_socket for link in output.node.internal_links if link.to_socket == output), None)
+
+
+def _outputs_feeding(socket: Any) -> Iterator[Any]:
+    """Each output on which an input depends. It looks through groups, reroutes and muted nodes, and gives none of theirs."""
+    waiting: list[tuple[Any, tuple[Any, ...]]] = [(socket, ())]  # An input, and the group nodes that it is within.
+    seen = set()
+    while waiting:
+        socket, groups = place = waiting.pop()
+        if place in seen or not socket.enabled or not (output := _source_of(socket)):
+            continue
+        seen.add(place)
+        node = output.node
+        if node.type == "GROUP" and node.node_tree:
+            ends = (end for end in node.node_tree.nodes if end.type == "GROUP_OUTPUT" and end.is_active_output)
+            waiting += [(inner, (*groups, node)) for end in ends for inner in end.inputs if inner.identifier == output.identifier]
+        elif node.type == "GROUP_INPUT" and groups:
+            waiting += [(outer, groups[:-1]) for outer in groups[-1].inputs if outer.identifier == output.identifier]
+        else:
+            if node.type != "REROUTE":
+                yield output
+            waiting += [(earlier, groups) for earlier in node.inputs]
 
 
 def _things_in(depsgraph: Any) -> list[Any]:

@@ -125,6 +125,65 @@ class Addon(FarmTest):
             self.assertIn(mention, said)
         self.assertNotIn("Sun", said)
 
+    def test_a_lost_shader_node_is_named_only_if_it_feeds_the_output(self):
+        said = self.blender("""
+            import ferry_render
+            tree = bpy.data.objects["Suzanne"].data.materials[0].node_tree
+            inputs = tree.nodes["Principled BSDF"].inputs
+
+            def add(kind, name, *readers, tree=tree, output=0, **settings):
+                node = tree.nodes.new(kind)
+                for key, value in (settings | {"name": name}).items():
+                    setattr(node, key, value)
+                for reader in readers:
+                    tree.links.new(node.outputs[output], reader)
+                return node
+
+            add("ShaderNodeTexVoronoi", "cells", add("NodeReroute", "bend", inputs["Roughness"]).inputs[0])
+            add("ShaderNodeFresnel", "behind", add("ShaderNodeValToRGB", "muted", inputs["Metallic"], mute=True).inputs[0])
+            add("ShaderNodeMix", "product", inputs["Coat Tint"], output=2, data_type="RGBA", blend_type="MULTIPLY")
+            add("ShaderNodeMath", "angle", inputs["Coat Weight"], operation="ARCTANGENT")
+            add("ShaderNodeNewGeometry", "shape", inputs["Sheen Weight"], output="Pointiness")
+            add("ShaderNodeTexBrick", "idle", add("ShaderNodeInvert", "loose").inputs[1])
+            add("ShaderNodeTexMagic", "cut", inputs["IOR"]).outputs[0].links[0].is_muted = True
+            add("ShaderNodeValue", "height", tree.nodes["Material Output"].inputs["Displacement"])
+            group = bpy.data.node_groups.new("group", "ShaderNodeTree")
+            for side in ("INPUT", "OUTPUT"):
+                for name in ("used", "unused"):
+                    group.interface.new_socket(name, in_out=side, socket_type="NodeSocketColor")
+            end = add("NodeGroupOutput", "end", tree=group)
+            add("NodeGroupInput", "start", add("ShaderNodeRGBCurve", "inner", end.inputs["used"], tree=group).inputs["Color"], tree=group)
+            add("ShaderNodeTexSky", "spare", end.inputs["unused"], tree=group)
+            user = add("ShaderNodeGroup", "user", inputs["Base Color"], node_tree=group)
+            add("ShaderNodeVertexColor", "outer", user.inputs["used"])
+            add("ShaderNodeLightPath", "unread", user.inputs["unused"])
+            for kind, omission in ferry_render._omissions_of(bpy.context.evaluated_depsgraph_get()):
+                print(f"omitted {kind}: {omission}")
+            """)
+        nodes = ("node cells", "node behind", "node inner", "node outer", "choice MULTIPLY of the node product", "choice ARCTANGENT of the node angle", "output Pointiness of the node shape")
+        expected = [f"omitted materials: the {what} the material material.002" for what in ("displacement of", *(f"{node} in" for node in nodes))]
+        self.assertCountEqual([line for line in said.splitlines() if line.startswith("omitted ")], expected)
+
+    def test_a_muted_shader_node_has_no_effect_and_keeps_its_links(self):
+        self.blender("""
+            scene.ferry.samples = 2
+            render("plain")
+            tree = bpy.data.objects["Plane"].data.materials[0].node_tree
+            empty, metallic = tree.nodes.new("ShaderNodeMath"), tree.nodes["Principled BSDF"].inputs["Metallic"]
+            empty.mute, metallic.default_value = True, 1  # Cycles reads zero from it.
+            tree.links.new(empty.outputs[0], metallic)
+            source = tree.nodes["Image Texture"].outputs["Color"]
+            for kind in ("ShaderNodeInvert", "ShaderNodeHueSaturation"):
+                node = tree.nodes.new(kind)
+                tree.links.new(source, node.inputs["Color"])
+                node.mute, source = True, node.outputs[0]
+            tree.links.new(source, tree.nodes["Principled BSDF"].inputs["Base Color"])
+            before = {*tree.nodes, *((link.from_socket, link.to_socket) for link in tree.links)}
+            render("muted")
+            assert before == {*tree.nodes, *((link.from_socket, link.to_socket) for link in tree.links)}
+            """)
+        numpy.testing.assert_array_equal(*(read_exr(self.folder / name).rgb for name in ("plain.exr", "muted.exr")))
+
     def test_a_windows_render_shows_previews_and_a_stop_cancels_its_job(self):
         """The wheel has no window, so a thread and an engine's other methods stand in for those of one."""
         self.blender("""
