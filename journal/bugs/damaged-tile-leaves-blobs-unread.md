@@ -15,4 +15,4 @@ so its blobs waited for the patrol, which reads 1.25 of them a second while a jo
 
 **Cost.** A damaged tile now has all of the worker's blobs read once.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester damaged a real worker's tiles and one blob of an idle scene, and fetched the image. The blob was whole 2 s after the worker had found the tiles' damage, where it had taken 20 s. Seed 10101 then kept every rule.

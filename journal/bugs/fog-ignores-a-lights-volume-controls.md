@@ -14,4 +14,4 @@
 
 **Cost.** To keep such a light out of fog takes both `--allow arnold:volume` and `"illuminates": ["!fog"]`.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester put such controls on a group, in instances, in a point instancer, on a dome and at one time only, and gave the shot keyed fog, edited and removed lights, and a print. Each was refused by name. A plain mesh light was not, which is [another bug](fog-ignores-a-mesh-lights-controls.md).

@@ -13,3 +13,5 @@ the file claimed the name of a prim that was gone, and `Names.adopt` found no di
 **Fix.** A claim is the thing with the label that was asked for, and the name that it got is kept beside that. `Names.adopt` asks as the unit would.
 
 **Test.** `system.usd_memos.Labels`, which was seen to fail without the fix. The stage of the random edits has the case too.
+
+**Attempts to break it.** An independent tester made 23 pushes, each after three blind edits, with a new seed and a bias toward hiding first users. No name was stale. One push lost a place of a refusal, which is [another bug](borrowed-material-loses-its-refusal.md).

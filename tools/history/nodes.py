@@ -51,6 +51,9 @@ class Nodes(LocalFarm):
         self.limits = [f"{name}={value}" for name, value in zip(LIMIT_OPTIONS, limits or ())]
         for number, node in enumerate(self.processes("worker") if domains else []):
             node["command"][node["command"].index("--domain") + 1] = f"rack-{number % domains}"
+            if options.machines:
+                port = option(node, "--listen").rpartition(":")[2]
+                node["command"][node["command"].index("--listen") + 1] = f"127.0.1.{1 + number % domains}:{port}"
         for node, memory in zip(self.processes("worker"), itertools.cycle(options.memory)):
             if memory != options.memory[0]:
                 node["command"][node["command"].index("--memory") + 1] = memory

@@ -70,6 +70,7 @@ def parse_options():
     parser.add_argument("--copies", type=int, choices=(2, 3), default=2, help="the same")
     parser.add_argument("--store", choices=("folder", "s3"), help="give the farm a store of that kind")
     parser.add_argument("--domains", type=int, help="failure domains (default: one for each worker)")
+    parser.add_argument("--machines", action="store_true", help="give each of --domains a loopback address of its own")
     parser.add_argument(
         "--faults",
         type=lambda text: text.split(","),
