@@ -87,6 +87,7 @@ void Delivery::add_to(CLI::App& command) {
 }
 
 void Delivery::check_outputs(const std::vector<OutputFrame>& frames) const {
+  if (!output_.empty()) check_image_name(output_);
   ferry::check_outputs(output_, stats_, frames);
   if (!output_.empty()) finishing_.check_colors(output_);
 }
@@ -98,8 +99,18 @@ void Delivery::check_denoiser(FarmClient& farm) const {
 
 void Delivery::check_suits(const pb::JobInfo& job) const {
   if (!output_.empty() || !stats_.empty() || display_.viewer() != nullptr) check_has_an_image(job);
+  if (!output_.empty() && !job.bare_shot().empty()) finishing_.form_for(job);
   if (job.has_sequence() && finishing_.denoises() && !job.sequence().denoise())
     throw BadInput("--denoise: sequence {} was submitted without it", job.job());
+}
+
+Delivery Delivery::of(const Pass& pass, const Passes& all) const {
+  all.require_apart(output_);
+  all.require_apart(stats_);
+  Delivery own = *this;
+  own.output_ = pass.in(output_);
+  own.stats_ = pass.in(stats_);
+  return own;
 }
 
 Delivery Delivery::of(OutputFrame frame) const {
@@ -131,10 +142,11 @@ void Delivery::start_assembler(FarmClient& farm, const pb::JobInfo& job, bool is
       is_exr_name(output_) && !finishing_.converts() && (is_for_workers || !denoises());
   const bool streams = arrival.streams_exr && !is_for_workers;
   const bool keeps_image = viewer != nullptr || (!streams && !is_for_workers);
-  arrival.assembler.emplace(
-      farm, job,
-      ImageAssembler::Outputs{
-          .final_exr = streams ? output_ : "", .keeps_image = keeps_image, .viewer = viewer});
+  arrival.assembler.emplace(farm, job,
+                            ImageAssembler::Outputs{.final_exr = streams ? output_ : "",
+                                                    .keeps_image = keeps_image,
+                                                    .viewer = viewer,
+                                                    .form = finishing_.form_for(fetchable(job))});
   if (viewer == nullptr) return;
   viewer->begin(output_.empty() ? fmt::format("job {}", job.job()) : output_,
                 arrival.assembler->image());
