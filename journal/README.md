@@ -154,6 +154,7 @@ the commits that it cites.
 | [closest-sample](closest-sample.md) | How does a depth come from one sample, and stay exact on a farm? | Each pixel keeps the least of its hits, in an order that takes in every stored value. | 0.4% more instructions |
 | [cost-of-a-path](cost-of-a-path.md) | What is left when the profile of shading is flat? | Waits for memory, copies of records, and work done a lane at a time. | All but casting takes 0.65 to 0.74 of the time |
 | [cube-maps](cube-maps.md) | How does a sky in a cube's layout reach the renderer? | The importer resamples it by latitude and longitude. | a sun of one texel keeps its power within 5% |
+| [denoised-layers](denoised-layers.md) | How do denoised light groups and expressions still add up, and how is a light's halo removed? | Each is denoised alone, and the denoised beauty is then shared out to fit them; pixels near a light are denoised again without it. | The error round a bright lamp falls from 150 to 3 |
 | [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals and fades together, and that the workers keep. | 62 channels cost 2.3 times the work of a whole image, down from 7 |
 | [depth-by-kind](depth-by-kind.md) | How can a path have hundreds of vertices without paying credit for them? | They spend 65,536ths of its last credit. | A path starts with 18 credits, and not 594 |
 | [eight-hits-at-once](eight-hits-at-once.md) | Can shading use SIMD and keep its bits? | Yes, with one hit in each lane. | Whole frames 1.22 to 1.30 times as fast |
@@ -204,6 +205,7 @@ the commits that it cites.
 | [reading-usd-faster](reading-usd-faster.md) | How is a stage of many prims read quickly? | Forks of the translator report on stretches of it. | 50,000 meshes in 6.7 s, from 29 |
 | [refusing-wrong-pictures](refusing-wrong-pictures.md) | What if Ferry cannot render what a file asks for? | It exits 2, unless `--allow` names each kind. | 24 kinds |
 | [render-passes](render-passes.md) | How do a stage's render passes share one reading, one lighting and one command? | Each pass is a shot of one scene, and a sequence of its own. | 12 readings of the stage for 36 files |
+| [shots-as-layers](shots-as-layers.md) | How does a layer render a shot's very bits, when USD rounds and rearranges its numbers? | The layer is plain USD that is read back and compared, with a note of the exact numbers that holds until it is edited. | - |
 | [stage-effort](stage-effort.md) | What do a stage's depths for each lobe, and its samples, mean to a renderer with one limit and one count? | The least numbers that give every path and as many rays as the stage asks for. | Five glass cubes showed 0.13 of the sky, and should show 0.95 |
 | [stage-units](stage-units.md) | How is a stage divided, so that an edit need not read all of it? | Into payloads and runs of siblings, each with its findings and a key. | A light's edit changes 1 key of 703 |
 | [streaming-bake](streaming-bake.md) | How is a scene larger than memory baked? | Cells are divided on disk, and each task waits for its memory. | 40 M triangles in 82 MB |

@@ -16,6 +16,9 @@ constexpr float kSmoothRoughness = 0.5f;
 // What a black surface still reflects.
 constexpr float kLeastColor = 0.04f;
 
+// See `is_too_bright`.
+constexpr float kMostContrast = 16;
+
 // Odds need a hundred paths or more, so their cells are wide.
 constexpr float kCubesAcrossOdds = 8;
 
@@ -68,7 +71,8 @@ Mask Cuts::at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSur
   for (const int lane : lanes) {
     sites[lane] = far_site(reach[lane], in_lane(point.position, lane),
                            glossy[lane] ? CacheCell::Kind::kGlossy : CacheCell::Kind::kMatte,
-                           in_lane(facing, lane), 2 * unlinked[lane] + (late[lane] ? 1 : 0));
+                           in_lane(facing, lane), unlinked[lane]);
+    sites[lane].cell = sites[lane].cell.for_paths(late[lane]);
   }
   for (const int lane : deep)
     sites[lane] = deep_site(lane, in_lane(point.position, lane), unlinked[lane]);
@@ -111,8 +115,7 @@ CacheCell Cuts::cell_of_odds(int lane, const SurfacePoints& point, uint32_t unli
   const Vec3f normal = in_lane(point.normal, lane);
   const bool is_in_front = dot(normal, packet_.paths[lane]->ray.direction) <= 0;
   return frame_.cells->cell_at(position, frame_.cells->side_at(position) * kCubesAcrossOdds,
-                               CacheCell::Kind::kOdds, is_in_front ? normal : -normal,
-                               unlinked << CacheCell::kBitsOfBins);
+                               CacheCell::Kind::kOdds, is_in_front ? normal : -normal, unlinked);
 }
 
 Mask Cuts::at_collisions(const Collisions& collisions, Words unlinked) const {
@@ -172,7 +175,7 @@ Mask Cuts::cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) con
   uint32_t ended = 0;
   for (const int lane : lanes) {
     const std::optional<LightCache::Entry> entry = look_up(sites[lane]);
-    if (!entry || !entry->has_light()) continue;
+    if (!entry || !entry->has_light() || is_too_bright(lane, *entry)) continue;
     add_light(lane, in_lane(weight, lane), *entry);
     packet_.result(lane).is_cut = true;
     ended |= 1U << lane;
@@ -185,6 +188,22 @@ std::optional<LightCache::Entry> Cuts::look_up(const Site& site) const {
     if (const auto entry = frame_.light_cache->find(site.cell.at_rank(rank))) return entry;
   }
   return std::nullopt;
+}
+
+// Some thin walls are found by no rule. But whatever leaks through one is far brighter than the
+// light that the training's own paths found from the dark side. So a place gets no more from any
+// cell than a multiple of its true light, and a black room gets nothing. The cell is judged by its
+// neighbours, because to pass over the cells that happen to be bright would darken the place.
+bool Cuts::is_too_bright(int lane, const LightCache::Entry& entry) const {
+  const auto share = [](uint32_t pixel, uint32_t margin, uint32_t pixels) {
+    return (static_cast<float>(pixel) - static_cast<float>(margin) + 0.5f) /
+           static_cast<float>(pixels);
+  };
+  const Shot& shot = frame_.shot;
+  const auto [left, top] = shot.overscan_in_use();
+  const Pixel pixel = packet_.paths[lane]->key.pixel;
+  const Vec2f place{share(pixel.x, left, shot.width), share(pixel.y, top, shot.height)};
+  return entry.light_beside() > kMostContrast * frame_.light_cache->light_about(place);
 }
 
 // The slots only divide the light, and do so exactly. So the beauty has the same bits with any

@@ -63,6 +63,35 @@ TEST(LightCache, AFloorIsBarredOnlyUnderAWallThatHasADarkSide) {
   }
 }
 
+TEST(LightCache, TheLightBesideACellLeavesOutItsOwn) {
+  CellSums cells(CellLayout::kSlots);
+  add_paths(cells, matte({0, 0, 0}), 10, 1);
+  add_paths(cells, matte({1, 0, 0}), 10, 40);
+  add_paths(cells, matte({2, 0, 1}), 30, 5);
+  add_paths(cells, matte({4, 0, 0}), 10, 128);
+  add_paths(cells, matte({1, 0, 0}, {1, 0, 0}), 10, 9);
+  const LightCache table = table_from(bytes_from(cells));
+  EXPECT_EQ(table.find(matte({1, 0, 0})).value().light_beside(), 4);
+  EXPECT_EQ(table.find(matte({0, 0, 0})).value().light_beside(), 40);
+  EXPECT_EQ(table.find(matte({4, 0, 0})).value().light_beside(), 128);
+}
+
+TEST(LightCache, KnowsTheDarkestPatchAboutEachPlaceOfTheView) {
+  CellSums cells(CellLayout::kSlots);
+  add_paths(cells, matte({}), 20, 1);
+  add_paths(cells, CacheCell::of_patch(0, 0), 20, 2);
+  add_paths(cells, CacheCell::of_patch(1, 0), 20, 5);
+  add_paths(cells, CacheCell::of_patch(2, 0), 7, 0);
+  const LightCache table = table_from(bytes_from(cells));
+  const float patch =
+      float{CellLayout::kPatchSide} / static_cast<float>(training_of(kMaxTrainingPaths).width);
+  EXPECT_EQ(table.light_about({-1, -1}), 2);
+  EXPECT_EQ(table.light_about({1.5f * patch, 0}), 2);
+  EXPECT_EQ(table.light_about({2.5f * patch, 0}), 5);
+  EXPECT_EQ(table.light_about({3.5f * patch, 0}), kInfinity);
+  EXPECT_EQ(table.light_about({2, 2}), kInfinity);
+}
+
 TEST(LightCache, KeepsTheBestTrainedCellsWithinItsBoundInAnyOrder) {
   constexpr int64_t kCells = LightCache::kMostCells * 3 / 2;
   const auto build = [](bool backward) {
