@@ -63,4 +63,6 @@ Nothing asserted that a run with no fault traces nothing twice. And two tests of
 
 ## What to do next
 
+**Since this was written,** [a later tester](testing-passes-files-and-hosts.md) has done the first two of these.
+
 Repeat the run of seed 10101 to its end, and find those 10 s. Give `tools/history` clients that use `--write` and `--light-cache`, with rules for P168 to P181. Put the blind edits into `test_usd_memos.py`, since its list of chosen edits missed the stale scene.

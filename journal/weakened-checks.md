@@ -180,3 +180,20 @@ Another reader who had written none of them compared these changes with their fo
 | Tests of the pilot's forecast | Their feature is gone | Yes. One was deleted with its code. Two now assert the opposite, that a busy farm buys nothing for its heat, at a far higher heat. `IgnoresHeatThatMakesNoSense` was rightly moved to an idle farm, where heat still acts |
 | The sightings of speculation and of a deadline | They required waste where no fault called for it | Yes. Speculation is now required beside a straggler, and a deadline in `WorkUnderWay` |
 | `HostedJobs` waits for its twin | It relied on a job's number | Slightly weaker. The fault meets a running job, which need no longer have made progress |
+
+## From 386401b2 to the end of 2027-01-10
+
+The same reader compared these as their authors handed them over.
+
+| Check | Was the former wrong? | Is the new one as strict? |
+|---|---|---|
+| The marks on `BusyDisks`, `WalksBetweenStops` and two tests of the light cache are gone | No | Stricter. The limits are the same, and the two simulated tests must hold in eight timings |
+| `IsCountedByExplainIfAPauseDiscardsIt` runs another job in the pause | It became so, since a lone pause discards nothing | Yes, and a new test holds a lone pause to no waste at all |
+| An idle farm's copies displace nothing | It became so, since they now displace colder ones | Yes. The new test bounds the room, and names the replicas that must stay |
+| The guard `lights.moved.cast_percent` is a mean of seeds | Yes. By its author's figures it failed five of sixteen seeds with no change | **Slightly weaker** at daa90d12, whose limit for four seeds is 52.9, where one seed's was 51.8. It catches a large rise more surely, and a small one less often |
+| `BatchRouter.HurriesAgain…` allows 100 ms for 50 | It became so, since a hurried link now sends half as often | It follows that constant, and still tells a hurry from a busy link's 158 ms. `NorDoTheirFirstPasses` is stricter |
+| `HomeTest.LeavesMostOfASmallJob…` first returns some credit | It became so, since a job's window now starts small | Yes, with the same limit once the window has grown |
+| The guard `traced.market.bytes_a_hop` rose from 56 to 63 | No | **Weaker** by itself. The record of hops fell by 13%, so the two together allow fewer bytes for a path |
+| The probe exempts the keys of `exr` | It became so | Yes. None of them changes a sample |
+| `diff` refuses two parts | It became so, since it now reads parts | Yes. It must refuse parts with different windows |
+| The fuzzers' request to denoise, `Drainer`'s live workers, and `test_relighting`'s key `exr` | No | Yes. They follow new fields and signatures |

@@ -10,6 +10,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
+- [While a standby is cut off from the workers, `verify` takes 12 s, and every fetch of an image took longer](cut-standby-delays-every-fetch.md)
+- [With a light cache, a room that is lit only through a narrow gap is too dark](light-cache-darkens-a-room-lit-through-a-gap.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
@@ -232,6 +234,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's export was not corrected once another tool had flattened it](flattened-blender-export-not-known.md)
 - [Fog with no `height` flickers with the scene's bounds](fog-flickers-with-the-bounds.md)
 - [A shot's fog was lit by a light that the stage keeps out of volumes](fog-ignores-a-lights-volume-controls.md)
+- [A shot's fog was lit by a mesh light that the stage keeps out of volumes](fog-ignores-a-mesh-lights-controls.md)
 - [The fog's default top was too high over a turned instance, or with a slanted `up`](fog-top-follows-boxes.md)
 - [A local folder hid the farm's scene, and took its name](folder-hides-farm-scene.md)
 - [Leaves took the colour of the texels that are cut away](foliage-takes-cut-away-colour.md)

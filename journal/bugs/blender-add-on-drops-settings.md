@@ -14,3 +14,5 @@ the world's ray visibility, and a material's volume or holdout were ignored. A s
 **Test.** `test_a_bare_floor_and_a_scene_with_no_light_are_as_in_cycles` and `test_each_thing_that_the_exporter_drops_is_named` of `system.blender_addon.Addon`. Both were seen to fail without the fix.
 
 **Cost.** The add-on visits every instance once for each frame.
+
+**Attempts to break it.** The tester who found it ran the eleven scenes again, with five others. Each was like Cycles' picture or was refused by name. Cycles' own film exposure is still ignored.

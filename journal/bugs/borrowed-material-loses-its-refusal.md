@@ -12,3 +12,5 @@ and read nothing. The assistant then had the material at hand for the mesh, so n
 **Fix.** When an assistant hands back a prim that may have prototypes, it forgets the materials that were in trouble.
 
 **Test.** `system.usd_sharing.Sharing`, whose case of a borrowed material was seen to fail without the fix.
+
+**Attempts to break it.** The tester who found it repeated that edit, and made 47 pushes after blind edits with a new seed. Each had the id of a bake.

@@ -1,4 +1,4 @@
-# While a standby is cut off from the workers, every fetch of an image takes a quarter of a minute
+# While a standby is cut off from the workers, `verify` takes 12 s, and every fetch of an image took longer
 
 **Status:** open. **Kind:** slowness. **Reproductions:** its steps.
 
@@ -10,8 +10,10 @@ So did `submit -o`, and `verify` took 14 s. A client that knew only the leader t
 **Cause.** `GatewayPicker` prefers a standby, and its probe only opens connections to it. The standby's `ImageApi` tries the tile's keepers for rounds of 0.4, 3, 3 and 10 s before it gives up, and only then does the client ask the leader.
 The client then shuns that standby, but the next command is another process, and begins again.
 
-**Fix.** None yet. The farm already knows, since `ferry doctor farm` names the coordinator that gets no answer from the workers. Such a gateway could refuse at once, or fail the probe. Meanwhile, stop that coordinator.
+**Fix.** In part. A gateway that is cut off from a tile's keepers now says so after one short try. At 36a40bc0, `wait -o` took 0.5 to 2.7 s and `submit -o` 0.7 s.
 
-**Test.** None, since only a time would show it. `tools/history/trial.py --lasting partial-cut:leader` can draw such a cut.
+**What is left.** `verify` still took 12 s, since its downloads of blobs wait in the same way. To avoid that, stop the coordinator that `ferry doctor farm` names.
 
-**Attempts to break it.** None.
+**Test.** `test_partial_cuts.Ports.test_a_gateway_that_is_cut_off_from_the_keepers_says_so_without_waiting_for_them` holds the part that is fixed. Only a time would show the rest.
+
+**Attempts to break it.** The figures after the fix are those of the tester who found it.

@@ -14,4 +14,4 @@
 
 **Cost.** A pass that is mostly held out trains for as long as the whole picture does.
 
-**Attempts to break it.** None.
+**Attempts to break it.** The tester who found it summed two passes of an animated stage again, with two sizes of training. They equalled the whole picture to 6e-8.

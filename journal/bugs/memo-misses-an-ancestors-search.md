@@ -14,3 +14,5 @@ or a resolver gave a new version of it, a push still showed the old one. No rele
 **Test.** `system.studio_usd.SearchPath`, and `test_a_new_version_of_any_name_shows` of `system.studio_usd.Resolver`. Both were seen to fail without the fix.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester published 39 random versions through a resolver, for a stage that refers to an inner prim of one asset, which refers to another. Each push had the id of a bake. The default search path was not tried again.

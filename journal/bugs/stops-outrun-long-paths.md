@@ -15,3 +15,5 @@
 **Cost.** A paused job keeps its memory on an idle farm.
 
 **What is left.** A job that is stopped to make room for another still loses its rays. A scene is not stopped before one of its jobs has recorded some progress, or five minutes have passed.
+
+**Attempts to break it.** An independent tester paused four frames of real workers 24 times, with kills, emptied disks, drains and other scenes' frames in the pauses. Each frame was exact and within its cap. The time that it took was not judged.

@@ -112,10 +112,10 @@ class KeepsTheLight(CacheTest):
 
 
 class Walls(CacheTest):
-    def two_rooms(self, angle, dim=0):
+    def two_rooms(self, angle, dim=0, gap=0):
         """The camera stands in a thin wall's plane. The room on its right has that share of the light of the one on its left."""
         turn = translate(0.013, 0, 0) @ rotate(angle, 0, 1, 0)
-        scene = Gltf().add(cube().inside_out(), lambert(0.8), turn).add(square(), lambert(0.8), turn @ rotate(90, 0, 0, 1))
+        scene = Gltf().add(cube().inside_out(), lambert(0.8), turn).add(square(), lambert(0.8), turn @ translate(0, gap, 0) @ rotate(90, 0, 0, 1))
         shares = {-0.5: 1} | ({0.5: dim} if dim else {})
         lights = [
             LAMP | {"center": (turn @ [x, 0.6, 0.2, 1])[:3], "radiance": share * numpy.array(LAMP["radiance"])}
@@ -131,6 +131,13 @@ class Walls(CacheTest):
                 plain = self.image(scene, spp=128, **alone).luminance[:, 26:]
                 cached = self.image(scene, spp=256, **shot | CACHED | {"light_cache_paths": 1 << 18}).luminance[:, 26:]
                 assert_allclose(cached.mean(), plain.mean(), rtol=0.03)
+
+    def test_a_room_keeps_the_light_that_comes_under_its_door(self):
+        scene, shot = self.two_rooms(0, gap=0.02)
+        plain = self.image(scene, spp=256, **shot).luminance[:, 26:]
+        cached = self.image(scene, spp=256, **shot | CACHED | {"light_cache_paths": 1 << 18}).luminance[:, 26:]
+        with self.known_bug("light-cache-darkens-a-room-lit-through-a-gap"):
+            assert_allclose(cached.mean(), plain.mean(), rtol=0.1)
 
     def test_no_light_leaks_through_a_thin_wall(self):
         for angle, paths in (0, 1 << 18), (30, 1 << 18), (12, 1 << 14):
