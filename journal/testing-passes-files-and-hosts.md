@@ -50,7 +50,7 @@ In seed 11001 the client tried to supersede a job with another shot file, which 
 | P192, P193 | early | Seven compressions, with a crop, halves, denoising and OpenColorIO, through `wait`, `preview`, `render` and sequences | Lossless forms equal. `worldToNDC` was right to 0.05 pixels |
 | P194 | early | Draft and full by turns, flipped, cut and swapped cache files, a refinement among faults, and eleven denoised groups | The other channels exact, and the groups add up to 4e-7 |
 | P195 | 056d5df2 | 39 random publishes of layers, clips and images | All had a bake's id |
-| P196 | early | 43 recordings after unsaved edits, with mutes, anonymous layers, offsets and kills | All equal to a saved copy. A flattened copy was a wrong oracle: it once differed by 6e-8 |
+| P196 | early | 43 recordings after unsaved edits, with mutes, anonymous layers, offsets and kills | All equal to a saved copy. A flattened copy was a poor oracle, which differed by 6e-8 in six of 25 |
 | P197 | early | The eleven wrong scenes again, and five others | Like Cycles, or refused by name. Cycles' film exposure is ignored |
 | P198 | early | 24 pauses with kills, drains, emptied disks and other frames, in cgroups of 64 MB | 4 of 4 exact; peak 39 MB |
 
