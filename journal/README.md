@@ -23,6 +23,7 @@ the commits that it cites.
 |---|---|---|---|
 | [clamp-by-turn](clamp-by-turn.md) | Why did a clamp leave workers idle? | Open pieces kept every sample. A sample is clamped where it is traced, unless it is split. | A simulated cold frame idles 9%, down from 26% |
 | [costly-paths](costly-paths.md) | Why did fur and smoke leave 400 workers idle? | Homes hoarded paths, and the last ones hopped a thousand times. | A working frame of `regatta` takes 16 s, down from 26 |
+| [fewer-rays-and-messages](fewer-rays-and-messages.md) | What shortens a new view on a farm of any shape? | A home begins with a quarter as many paths out, and links that hurry send half as often. | A simulated new view of `tavern` takes 4.3 s, down from 6.1, with a third fewer messages |
 | [flow-control](flow-control.md) | What bounds the rays in flight? | Fixed credit at each home and a send window for each peer. Rays that cannot go on return home. | 38 frames on real machines retried no path |
 | [forwarding-rays](forwarding-rays.md) † | Do rays move, or geometry? | Rays move, peer to peer and with no stack. | 1.07 hops a path with tight boxes, 6.25 with bare cells |
 | [gathered-states](gathered-states.md) | Need every tile state have a file of its own? | Yes: gathering them was reverted. | It saved 0.1 s, and cost a quarter more disk |
@@ -70,6 +71,7 @@ the commits that it cites.
 | [sequences](sequences.md) | How does a farm render and write thousands of frames as one order? | A record of its own keeps three ordinary jobs in the queue, and a client inside the leader's process writes each file. | Workers are busy for 97% of a sequence of 2.5 s frames, in the simulator |
 | [several-scenes](several-scenes.md) † | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
 | [small-jobs-in-a-crowd](small-jobs-in-a-crowd.md) | Why did drafts still miss among thirty artists? | They waited for scenes' turns, and for finals' turns at each hop. | The worst drafts took 1.06 and 0.67 of their limit, down from 1.19 and 1.13 |
+| [waits-between-stages](waits-between-stages.md) | Which of a job's waits can go? | A warm frame starts beside its pilot, and the light cache goes down its tree in small chunks. | 400 simulated workers begin the frame 0.35 s after the training, down from 0.46 |
 
 ## The control plane and faults
 
@@ -287,6 +289,7 @@ the commits that it cites.
 | [where-the-time-goes](where-the-time-goes.md) | How far is the main job from the hardware's limit, and why? | A warm frame takes 1.6 times its rendering, and a cold or closed one 2.6, because copies fill the ports. | 10.0 to 11.7 s for a new seed, against a limit of 7 |
 | [wide-beside-the-release](wide-beside-the-release.md) | What do early copies, work sized in seconds, the light cache and the faster caster gain together on a real network? | A plain frame is no sooner. Its first picture is, and so is a frame with a light cache. | A new seed takes 18.4 to 20.4 s against 17.7 to 20.7, and a cached `market` 12 to 13 s against 78 |
 | [wide-runs](wide-runs.md) | How fast is the main job on 400 workers, beside 50a9a74? | Every run on real machines is listed. | – |
+| [wide-with-trunks](wide-with-trunks.md) | What do trunks, a slow start, the cheaper path and a frame that does not wait for its pilot gain together on a real network? | Not yet measured. | None yet |
 
 <!-- The end of what it writes. -->
 
