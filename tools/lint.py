@@ -100,7 +100,9 @@ def check_types(root: pathlib.Path) -> Iterator[str]:
     """Each file is checked by itself, since the folders of scripts repeat each other's names."""
     command = [WHEELS / "lint/bin/mypy", "--config-file", TOOLS / "mypy.ini"]
     sources = [path for path in newer_python(root) if path.parts[0] != "tests"]
-    return complaints(root, ([*command, path] for path in sources))
+    # A tool's own folder comes first, as it does when the tool runs. The translator has a `studio` too.
+    search_paths = [f"MYPYPATH={path.parent if path.parts[0] == 'tools' else ''}" for path in sources]
+    return complaints(root, (["env", search, *command, path] for search, path in zip(search_paths, sources, strict=True)))
 
 
 def check_javascript(root: pathlib.Path) -> Iterator[str]:
