@@ -282,7 +282,7 @@ the commits that it cites.
 | [speed-by-turns](speed-by-turns.md) | What did the new seams cost, and the farm's fixes gain? | A local farm is faster than the release, and one process a little slower. | 12 to 33% less time; 2% more |
 | [speed-by-version](speed-by-version.md) | How fast was each build on real machines? | It gained until the correctness fixes, which lost it all again. | 24.7 s, then 12, then about 30 |
 | [speed](speed.md) † | How does a farm of 32 compare with one process? | It comes close once its replicas are warm. | 1.16 to 1.33 times as long |
-| [testing-passes-files-and-hosts](testing-passes-files-and-hosts.md) | Do passes, the new EXR files, kept denoising, hosts, held jobs and trunks keep their promises in the hands of someone who did not write them? | Under faults, yes. Directed tests found six kinds of wrong answer, of which one is open. | A room that is lit under a door has 46% of its light with the light cache |
+| [testing-passes-files-and-hosts](testing-passes-files-and-hosts.md) | Do passes, the new EXR files, kept denoising, hosts, held jobs and trunks keep their promises in the hands of someone who did not write them? | Under faults, yes. Directed tests found six kinds of wrong answer, which are mended, and one push was too slow. | A room that is lit under a door had 46% of its light with the light cache |
 | [testing-sequences-caches-and-edits](testing-sequences-caches-and-edits.md) † | Do written sequences, light caches, memos and the roll call keep their promises in the hands of someone who did not write them? | Yes, but for one stale scene, which is mended, and a faint leak of the cache. | 2 stale scenes in 302 pushes after blind edits before the fix, and none in 242 after it |
 | [the-studios-size](the-studios-size.md) | How long does a frame of 1.5 TB take? | What remains of the second run. | 6 to 7 s with new lights |
 | [verdicts](verdicts.md) | Which promises held when they were last checked? | Each has a verdict, or "not judged". | - |
