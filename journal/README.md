@@ -160,7 +160,7 @@ the commits that it cites.
 | [fog-as-an-object](fog-as-an-object.md) | Which render layer has the fog? | The one that shows the object `fog`. | Layers add up to the beauty, and had come to 1.79 times it |
 | [fog](fog.md) | How are fog, absorption and camera motion rendered with no bake? | Fog is a closed form, and every ray lights one point in it. | Within 0.4% of Mitsuba 3's mean |
 | [layers](layers.md) | How do light groups, Cryptomatte and refinement stay exact? | Each is summed in integers, in rounds that all homes share. | A pixel keeps the 16 objects that it sees most |
-| [light-cache](light-cache.md) | How does an interior get clean several times sooner, with equal bits on any farm? | Paths end in a table that an ordinary film of one sample trains. | A clean `market` 3.1 times sooner at 1920 x 1080, against an aim of 8 |
+| [light-cache](light-cache.md) | How does an interior get clean several times sooner, with equal bits on any farm? | Paths end in a table that an ordinary film of one sample trains. | A clean 4K atrium 5.4 times sooner, and the kitchen 2.4 against an aim of 8 |
 | [light-shaping](light-shaping.md) | How are IES profiles and gobos sampled? | The last node of the light tree weighs each spot by its true beam. | Noise of 0.04 under 169 downlights, down from 0.16 |
 | [light-tree](light-tree.md) | How is one light chosen from 100,000? | By a tree that weighs each cluster's mean light, and not a bound on it. | Noise of 0.22, down from 1.04 |
 | [linking](linking.md) | How are lights linked to objects, and objects hidden, with no bake? | By one filter in the hit test, and a light tree for each list of objects. | Under 1% more instructions in a shot that links nothing |

@@ -1,6 +1,6 @@
 # The light cache
 
-**Topic:** Shading and lights. **Question:** How does an interior get clean several times sooner, with equal bits on any farm? **Answer:** Paths end in a table that an ordinary film of one sample trains. **Key number:** A clean `market` 3.1 times sooner at 1920 x 1080, against an aim of 8
+**Topic:** Shading and lights. **Question:** How does an interior get clean several times sooner, with equal bits on any farm? **Answer:** Paths end in a table that an ordinary film of one sample trains. **Key number:** A clean 4K atrium 5.4 times sooner, and the kitchen 2.4 against an aim of 8
 
 **Decision:** `light_cache` is an option of a shot, and is off by default. **Date:** 2027-01-10. **Status:** in use. The farm's side is in [job-stages](job-stages.md).
 
@@ -66,6 +66,54 @@ with the wall along an axis, at 30 degrees, and at 12 degrees with a sixteenth o
 
 Those rules [still leaked](bugs/light-cache-leaks-at-a-slanting-wall.md), and the last of them [brightened the flat](bugs/light-cache-brightens-past-barred-cells.md).
 
+So the rules about black went, and only the first row's rule is left. Beside it there is now a bound that needs no knowledge of walls. The training's pixels are summed in patches of 16 x 16, which gives the true bounced light
+about each pixel of the frame. A path goes on if the cells beside its own are over 16 times as bright as the darkest of the nine patches about its pixel. At most a sixteenth of an even place's paths can do so.
+The table has the worst excess in the dim one of two rooms, over contrasts of up to 200, with 262,144 paths. It also has the kitchen's error at 4K with 16 samples, and the error of a dark nook there.
+
+| Rule | Dim room | Kitchen | Nook |
+|---|---|---|---|
+| The rules about black | 19% | 118 | -10% |
+| None of them, and a bound of 256 on the cell's own light | 17% | | |
+| A bound of 32 on that | 2.2% | 116 | -20% |
+| 32 on the light of its neighbours | 5.5% | 117 | -11% |
+| With barred neighbours counted, and a lone cell judged by itself | 4.4% | | |
+| **The same at 16** | 3.1% | 122 | -11% |
+
+A rule must not read the light of the cell that it bars. Such a rule keeps the lucky or the unlucky cells, and so has a bias in one direction.
+
+These were considered and not built. A short ray from each cut to the middle of its cell would be exact, but is a fourth ray for a path of three. Putting the brightness of the path's patch in the key needs no second round,
+but a patch that shows both rooms then mixes them as before.
+
+A path that goes on from a barred or missing cell still gains a bounce at its next cut. Tracing such paths to their ends took `market`'s mean from +0.2% to 0.0%, and its worst patch from 2.1% to 1.3%.
+But it cost 8% more rays and 8% more variance, and a ray's record would depend on the table. It was not kept.
+
+### Wider cells for longer rays
+
+Of the cached kitchen's variance, half is the light of the first cut, a quarter is from vertices at which the path went on, 18% is direct light, and the rest is from later cuts. So a ray was made to look first in the widest cell that is
+four sides away. That design is commit 4fd9328c, which the next commit takes out. These are from a quiet machine, at 4K with 48 patches of 64 x 64, one seed, 16 samples, and a harbor of 300 MB.
+Each figure is the error, the blocks, and the worst patch beyond the noise. The patch is at 32 samples in the kitchen, and 48 in `market`.
+
+| | Kitchen | `market` |
+|---|---|---|
+| A plain frame of 64 samples | 126, 262, 2.3% | 17.9, 30.3, 0.2% |
+| Cells as they are kept, with a bound of 256 | 118, 329, 10.7% | 22.5, 57.8, 2.0% |
+| A second rough bounce is cut however short it is, and a short ray may use a coarse cell | 114, 306, 10.9% | 22.7, 61.8, 2.4% |
+| And wider cells, eight sides away | 100, 302, 7.9% | 20.4, 58.5, 2.1% |
+| And mirrors are cut. **Each row below changes one thing from this** | 97, 290, 8.0% | 20.4, 58.5, 2.1% |
+| Rays of half a side are cut, and cells are four sides away | 92, 280, 6.6% | 19.7, 56.8, 1.7% |
+| No rule for walls | 91, 271, 7.3% | 20.3, 58.4, 1.9% |
+| Any two faces back to back bar a cell | 109, 322, 7.0% | 25.0, 62.1, 4.6% |
+| Twice the training | 93, 274, 5.1% | 19.2, 50.6, 1.6% |
+| Half the training | 100, 308, 4.3% | 22.4, 62.0, 1.7% |
+| Cells half as wide | 98, 299, 6.7% | 21.7, 54.4, 3.1% |
+| No albedo in the weight | 97, 287, 8.6% | 19.5, 56.5, 2.0% |
+| No learned odds | 95, 298, 8.1% | 20.3, 56.6, 2.1% |
+
+No row brings the kitchen's patch within 3%, or `market`'s blocks near what 24 samples would need. Wider cells spread a leak farther: the dim room was 11% too bright, where it was 2.2% without them.
+Cutting short second bounces raised the denoised error by half in both scenes.
+
+### Other rules
+
 **Late paths.** A white room that was seen through a tank of glass was 7% too bright, since those paths had fewer bounces left than the paths that trained their cells. Paths that have spent two bounces without being diffused now have cells of their own.
 Doing so for every path of three bounces took `market` from 3.2 to 3.6 rays a path.
 
@@ -83,43 +131,47 @@ Cutting later, at the seventh fibre or the 21st collision, cost 1.4 to 1.6 times
 
 ## The result
 
-**The aims were missed, and the benchmark was not run as it is meant to be.** No quiet machine was free. These are from a busy one, where times move by a quarter, at 1920 x 1080 with a harbor of 300 MB:
+**The aims for the kitchen and `market` are missed.** These are at 4K, on a busy machine, with a harbor of 300 MB and patches that no rule was tuned to:
 
-    bench/time_to_clean.py CASE --resolution 1920x1080 --patches 32 --side 32 --reference 192
+    bench/time_to_clean.py CASE --draw 7 --side 32 --reference 256
 
-The patches are those that the rules were tuned to. Such small ones have noise of their own, which counts against the limit on a patch's mean. That limit decided the kitchen and `market`.
-
-| Case | Rays a path | Raw: clean at, times sooner | Denoised | Mean | Aim, raw and denoised |
+| Case | Rays a path | Raw: clean at, times sooner | The same but for one patch | Denoised | Aim, raw and denoised |
 |---|---|---|---|---|---|
-| Kitchen | 6.8 to 3.4 | 48 samples, 2.0 | 48, 1.8 | -0.2% | 8, 3 |
-| `market` | 10.5 to 3.3 | 56, 3.1 | Never: a patch is 3.3% off | +0.6% | 8, 3 |
-| The flat | 7.9 to 4.7 | Never: a patch is 12% off | Never | +2.5% | No loss |
-| *Before the last change to barring:* | | | | | |
-| `street` | 5.7 to 3.5 | 40, 2.5 | 70, 1.4 | +0.8% | 3 |
-| Coffee | 3.6: the table is empty | The plain frame, after a training of 1% of its time | | | No loss |
-| The hall, not tuned to | 8.7 to 2.9 | 24, 6.4 | Never: 4% more error | +0.2% | No loss |
-| The Cornell box, not tuned to | 3.5 to 2.0 | 34, 2.8 | 40, 1.8 | +0.2% | No loss |
+| Kitchen | 6.7 to 3.0 | 48 samples, 2.4 | 16, 6.9, with a patch 9.7% off | 40, 2.5 | 8, 3 |
+| The Cornell box, not tuned to | 3.1 to 1.9 | 32, 3.0 | | 16, 2.6 | No loss |
+| The atrium, not tuned to | 7.6 to 3.0 | 20, 5.4 | | 48, 2.0 | No loss |
 
-By the mean error alone, which the prototype used, `market` equals 64 plain samples at about 24, and the kitchen at about 19. `tavern`, `regatta`, `waterfront` and `dusk` were not run.
-`deep` was run only as above: `fur` and `cloud` had about the mean error of 64 plain samples at 16, for a third of the time a path, with a patch 4% off. One denoised crop of `fur` showed no blocks.
+**Why.** The limit on a patch's mean decides the kitchen. A dark nook is lit by the few cells about it, and those have some thousands of paths, which is under half a sample for each of its pixels. Their light has a long tail.
+So the nook is 5 to 11% off however many samples the frame has, and no row of the trials above mends that. One dark patch of `tavern`'s ceiling was 24% and 7% too bright with two seeds.
+In `market` the blocks decide. They equal a plain frame's at about 32 samples, and a gain of 8 would need 24. A cached path also costs 0.3 of a plain one there, and 0.55 in the kitchen, since it keeps the camera's ray, the film and the first shading.
+
+**Beside Cycles 4.5,** with its light tree off, in the kitchen at 512 x 288. The variance is that of displayed levels between two seeds, so it has the training's noise but not the cache's bias. Times are CPU seconds on a busy machine, less loading.
+
+| | Samples | Seconds | Variance | Times sooner, by their product |
+|---|---|---|---|---|
+| Cycles | 64 | 78 | 167 | |
+| Ferry | 64 | 68 | 148 | 1.3 |
+| With the cache, and its training | 24 | 17 | 124 | 6.2, against an aim of 8 |
+
+**The pictures.** Denoised crops of the kitchen's table at 4K, and of `fur` with `deep` at 720p, show no cell's edge and no block beside plain ones.
+
+**Before the rules about black were removed,** at 1920 x 1080 and with the patches that the rules were tuned to, the raw gains were 2.0 in the kitchen, 3.1 in `market`, 2.5 in `street` and 6.4 in the hall. The flat was never clean.
+Coffee had an empty table, after a training of 1% of its time.
 
 The flat was 4.4% too dark at first, with a patch 24% off. A cell was barred if its own light was far above a black neighbour's, which removed the lucky cells and kept the others. Mending that used the flat,
-so it no longer counts as untuned. It is [now too bright](bugs/light-cache-brightens-past-barred-cells.md).
-
-Trusting a black wall only from four paths on gave `market` 4.5 and 2.7, within every limit, but leaked 120 and 370 millionths. The rule that is kept also trusts one black path if its whole block agrees, and leaks 0, 80 and 170.
+so it no longer counts as untuned. It was [then too bright](bugs/light-cache-brightens-past-barred-cells.md).
 
 ## Wrong guesses
 
 - Blotches in fur were taken for the training's noise, to be cured by thousands of paths in a cell. The large cells that this needs blur far more. The random step already blends 27 cells.
 - The fog was to dim a cut's weight, as it does in the frame. But a path that the fog takes on its way to a cut was then cut twice in one pixel, and a foggy room was 29% too bright. In the training the fog now takes the whole path or none of it.
 - Learned odds were expected to gain 1.4 in `market`. They do find that a third of its shadow rays are wasted. But that figure was for whole paths, and with a cache the direct light is a small part of the noise. The probes also cost the cells a quarter of their paths.
+- The leak was taken for a matter of slanting walls and black rooms. A dim room beside a straight wall was far worse.
 - Barred cells were expected to cost only time. A path that goes on is cut later, in a cell that was trained with more bounces left, so they also brighten a white hall.
 
 ## What is left
 
-- Run the benchmark at 4K, on a quiet machine and with a new `--draw`. Mend the brightening past barred cells first, since it may be what holds `market` at the limit on patches.
-- After that limit, the 95th percentile of the blocks decides. It seems to be set by glossy surfaces and direct light, which the cache does not shorten. More shadow rays at the first surface, or odds that heed gloss, would come next.
-- A firefly in the training lights a whole cell. Moving a cell's excess to its parent would need a second moment in each cell.
-- The open leak, and `deep` has no rule for thin walls at all.
+- The noise of dark nooks. A second round of training, whose paths end in the first round's table, would have about a quarter of the variance for half the cost. It needs one more stage on a farm.
+- Half of the kitchen's variance is in which cell the first bounce hits. Guiding that bounce by the training would lower it, but a relit frame could then keep only the camera's hits.
+- The benchmark has not been run with its default references of 1,024 samples, or on `regatta`, `waterfront` and `dusk`.
 - Flicker was measured between seeds, and over eight positions of a camera in a small room. No animation of a character was rendered.
-- Nothing here was timed on a farm.
