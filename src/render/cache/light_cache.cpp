@@ -12,8 +12,6 @@ namespace {
 constexpr double kLeastShareEnded = 1.0 / 3;
 // A path that ends deep within fur or a volume saves as much as this many that end at a surface.
 constexpr uint32_t kWorthOfADeepCut = 8;
-// The light beside a cell is at least its own over this, since it may have only black neighbours.
-constexpr float kMostAboveOthers = 64;
 
 // These three read a row that `settle_cells` has made.
 Sum paths_of(std::span<const Sum> sums) { return sums[CellLayout::kCount] % kBarredMark; }
@@ -63,11 +61,13 @@ LightCache::LightCache(const Shot& training, std::shared_ptr<const Bytes> bytes)
 
 void LightCache::read_patches() {
   light_about_.assign(size_t{columns_} * rows_, kInfinity);
+  float known = 0;
   for (uint32_t row = 0; row < rows_; ++row) {
     for (uint32_t column = 0; column < columns_; ++column) {
       const std::optional<Entry> patch = find(CacheCell::of_patch(column, row));
       if (!patch || !patch->has_light()) continue;
       const float light = max_component(patch->light());
+      usual_light_ += (light - usual_light_) / ++known;
       for (uint32_t y = max(row, 1U) - 1; y < min(row + 2, rows_); ++y) {
         for (uint32_t x = max(column, 1U) - 1; x < min(column + 2, columns_); ++x)
           light_about_[y * columns_ + x] = min(light_about_[y * columns_ + x], light);
@@ -123,11 +123,9 @@ uint64_t LightCacheBuilder::encoded_light(const CellSums& settled, size_t row) {
       light += count * to_double(max_component(mean_light(settled.sums(other))));
     }
   }
-  const Rgb own = mean_light(settled.sums(row));
-  const float beside = paths == 0
-                           ? max_component(own)
-                           : max(to_float(light / paths), max_component(own) / kMostAboveOthers);
-  return LightCache::Color::encode(own) | uint64_t{bits_of(beside) >> 16} << LightCache::kBeside;
+  const float beside = paths == 0 ? kInfinity : to_float(light / paths);
+  return LightCache::Color::encode(mean_light(settled.sums(row))) | uint64_t{bits_of(beside) >> 16}
+                                                                        << LightCache::kBeside;
 }
 
 void LightCacheBuilder::keep_best_trained() {

@@ -25,7 +25,7 @@ class LightCache {
     bool has_light() const { return word_at(8) != kBarred && word_at(8) < kHasOdds; }
     LightOdds odds() const { return LightOdds(word_at(8)); }
     Rgb light() const { return Color::decode(word_at(8)); }
-    // The light in the brightest channel of the cells that touch it, to about 1%. It is its own if
+    // The light in the brightest channel of the cells that touch it, to about 1%. It is infinite if
     // none does.
     float light_beside() const {
       return float_of_bits(static_cast<uint32_t>(word_at(8) >> kBeside) << 16);
@@ -62,6 +62,9 @@ class LightCache {
     return light_about_[patch(place.y, patches_.y, rows_) * columns_ +
                         patch(place.x, patches_.x, columns_)];
   }
+
+  // The mean of the patches' light.
+  float usual_light() const { return usual_light_; }
 
   void prefetch(CacheCell cell) const {
     __builtin_prefetch(start_of(home_of(scramble(cell.key()))));
@@ -113,6 +116,7 @@ class LightCache {
   uint32_t columns_;
   uint32_t rows_;
   std::vector<float> light_about_;
+  float usual_light_ = 0;
 };
 
 // Makes a table's bytes, which are the same for any order and division of the cells. It takes about

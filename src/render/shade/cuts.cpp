@@ -203,7 +203,9 @@ bool Cuts::is_too_bright(int lane, const LightCache::Entry& entry) const {
   const auto [left, top] = shot.overscan_in_use();
   const Pixel pixel = packet_.paths[lane]->key.pixel;
   const Vec2f place{share(pixel.x, left, shot.width), share(pixel.y, top, shot.height)};
-  return entry.light_beside() > kMostContrast * frame_.light_cache->light_about(place);
+  const LightCache& cache = *frame_.light_cache;
+  const float light = entry.light_beside() < kInfinity ? entry.light_beside() : cache.usual_light();
+  return light > kMostContrast * cache.light_about(place);
 }
 
 // The slots only divide the light, and do so exactly. So the beauty has the same bits with any

@@ -73,7 +73,7 @@ TEST(LightCache, TheLightBesideACellLeavesOutItsOwn) {
   const LightCache table = table_from(bytes_from(cells));
   EXPECT_EQ(table.find(matte({1, 0, 0})).value().light_beside(), 4);
   EXPECT_EQ(table.find(matte({0, 0, 0})).value().light_beside(), 40);
-  EXPECT_EQ(table.find(matte({4, 0, 0})).value().light_beside(), 128);
+  EXPECT_EQ(table.find(matte({4, 0, 0})).value().light_beside(), kInfinity);
 }
 
 TEST(LightCache, KnowsTheDarkestPatchAboutEachPlaceOfTheView) {
