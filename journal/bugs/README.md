@@ -8,13 +8,13 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
+- [While a standby is cut off from the workers, `verify` takes 12 s, and every fetch of an image took longer](cut-standby-delays-every-fetch.md)
+- [With a light cache, a room that is lit only through a narrow gap is too dark](light-cache-darkens-a-room-lit-through-a-gap.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
-- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
 ## Fixed: lost data
@@ -162,6 +162,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A subdivided face of over 128 points came out lopsided](big-ngon-subdivides-lopsided.md)
 - [A PNG or JPEG sky from Blender 5.2 was too bright and pale](blender-5-sky-is-too-bright.md)
 - [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
+- [Blender's add-on rendered some everyday scenes wrongly, with no word](blender-add-on-drops-settings.md)
 - [Brushed metal from Blender was brushed across, and turned the wrong way](blender-anisotropy-turned.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
 - [Float images of a Blender that works in ACEScg had each other's spaces](blender-images-swap-their-spaces.md)
@@ -170,6 +171,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Lamps in Blender's USD in centimetres were 10,000 times too dim](blender-lamps-in-centimetres.md)
 - [Ferry reversed the rotations that Blender exports correctly](blender-rotation-overcorrected.md)
 - [`motion:blurScale` was lost within a moving instance](blur-scale-lost-in-an-instance.md)
+- [A material that was borrowed from an instance lost its refusal](borrowed-material-loses-its-refusal.md)
 - [A bounce could step through a surface that crosses its own](bounce-steps-through-a-crossing.md)
 - [A bounce could step through a sharp fold of a closed mesh](bounce-steps-through-sharp-fold.md)
 - [Slopes of a normal map that faced away from the camera were turned round](bumps-turned-round.md)
@@ -232,6 +234,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's export was not corrected once another tool had flattened it](flattened-blender-export-not-known.md)
 - [Fog with no `height` flickers with the scene's bounds](fog-flickers-with-the-bounds.md)
 - [A shot's fog was lit by a light that the stage keeps out of volumes](fog-ignores-a-lights-volume-controls.md)
+- [A shot's fog was lit by a mesh light that the stage keeps out of volumes](fog-ignores-a-mesh-lights-controls.md)
 - [The fog's default top was too high over a turned instance, or with a slanted `up`](fog-top-follows-boxes.md)
 - [A local folder hid the farm's scene, and took its name](folder-hides-farm-scene.md)
 - [Leaves took the colour of the texels that are cut away](foliage-takes-cut-away-colour.md)
@@ -332,6 +335,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [What Ferry does not read of a .mtlx file passes in silence](materialx-unread-parts-pass.md)
 - [A volume's material in a .mtlx file is lost](materialx-volume-material-lost.md)
 - [A memo kept the name that an image's first user gave it](memo-keeps-first-label.md)
+- [A push kept an asset that a newer file had come to hide](memo-misses-an-ancestors-search.md)
 - [A blocker did nothing to what a mirror saw through a window](mirror-misses-blocker-before-pane.md)
 - [A TGA file that starts at its right was mirrored](mirrored-tga.md)
 - [A missing value clip made its mesh vanish](missing-value-clip.md)
@@ -693,6 +697,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
+- [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
@@ -707,6 +712,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Damage that was found during a scrub did not have the disk verified again](damage-in-mid-scrub.md)
 - [A damaged page in the store could stop a job for good](damaged-page-beside-a-sound-one.md)
 - [One damaged ray could fail its job as too bright](damaged-ray-fails-job.md)
+- [A worker that found a damaged tile left its blobs to the slow patrol](damaged-tile-leaves-blobs-unread.md)
 - [A damaged ray could fail its job as a damaged scene](deep-errand-fails-job.md)
 - [A shot could ask for more bounces in hair and volumes than credit allows](deep-limits-unchecked.md)
 - [A stage was refused for the shutter of its default camera](default-cameras-shutter-is-refused.md)
@@ -882,6 +888,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
 - [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
+- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [Smoke was refused for a fast voxel that carried none of it](stray-speed-is-refused.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)

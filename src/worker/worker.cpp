@@ -53,9 +53,10 @@ class Worker::Parts {
                  endpoint_,
                  blobs_,
                  {options_.memory, options_.threads, options_.tls_bytes}},
-        router_(runtime, endpoint_, context_.cluster,
-                {context_.budget.sending, options_.threads, options_.grid_columns},
-                [this](const Run& run) { rays_.receive(run); }),
+        router_(
+            runtime, endpoint_, context_.cluster,
+            {context_.budget.sending, options_.threads, options_.grid_columns, options_.machine_of},
+            [this](const Run& run) { rays_.receive(run); }),
         link_(context_, {[this](const pb::Plan& plan) { apply(plan); },
                          [this](pb::Heartbeat& heartbeat) { describe(heartbeat); },
                          [this](const std::string& scene) { return storage_.sync().report(scene); },
@@ -76,7 +77,7 @@ class Worker::Parts {
         rays_(context_, stats_, loader_, memory_.pages(), router_, inbox_, home_, replicators_),
         page_server_(context_, memory_.pages(), rays_.pages()),
         bakes_(context_, disk, broker_),
-        denoising_(context_, broker_,
+        denoising_(context_, disk, broker_,
                    [this](const pb::ReadTiles& read, const Endpoint::Respond& respond) {
                      keeper_.serve(read, respond);
                    }),
@@ -91,9 +92,7 @@ class Worker::Parts {
       home_.check_deadlines();
       review_pieces();
     });
-    lifetime_.every(runtime, 1s, [this] {
-      for (const JobId job : loader_.planned()) link_.touch_job(job);
-    });
+    lifetime_.every(runtime, 1s, [this] { link_.offer_accounts(loader_.planned()); });
   }
 
   const RayPlane& rays() const { return rays_; }
@@ -329,7 +328,8 @@ class Worker::Parts {
       keeper_.describe_duties(job, report);
     rays_.describe(job_number(job), report);
     loader_.describe(job, report);
-    stats_.describe(job_number(job), report);
+    if (link_.wants_accounts() || !loader_.is_planned(job_number(job)))
+      stats_.describe(job_number(job), report);
     return report;
   }
 

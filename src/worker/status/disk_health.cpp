@@ -47,7 +47,10 @@ DiskHealth::DiskHealth(const WorkerContext& context, Disk& disk, TileStore& tile
       stored_when_measured_(context.blobs.bytes() + tiles.bytes()),
       next_probe_(context.runtime.now() + kProbePeriod),
       waits_(kWaitMemory / kSamplePeriod) {
-  lifetime_.every(context.runtime, 1s, [this] { measure(); });
+  lifetime_.every(context.runtime, 1s, [this] {
+    spread_distrust();
+    measure();
+  });
   lifetime_.every(context.runtime, kSamplePeriod, [this] { sample_wait(); });
 }
 
@@ -111,6 +114,15 @@ void DiskHealth::note_probe(bool failed) {
     tiles_.scrub(1ms);
   }
   probe_failed_ = failed;
+}
+
+// Blobs and tiles share the disk, and each store verifies only itself when it finds damage.
+void DiskHealth::spread_distrust() {
+  if (tile_losses_ != tiles_.losses()) context_.blobs.scrub_all_again();
+  tile_losses_ = tiles_.losses();
+  const uint64_t blob_losses = context_.blobs.losses();
+  if (blob_losses_ != blob_losses) tiles_.scrub(1ms);
+  blob_losses_ = blob_losses;
 }
 
 // The workers of a big farm may share a volume. If each always had a probe in its queue, they would

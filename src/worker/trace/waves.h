@@ -3,21 +3,13 @@
 #include <algorithm>
 #include <map>
 
+#include "base/in_place.h"
 #include "render/cast/ray_caster.h"
+#include "render/wave_prefetch.h"
 #include "worker/reuse/trail.h"
 #include "worker/trace/trace_outbox.h"
 
 namespace ferry {
-
-// Has `emplace_back` build a value where it is to lie. To copy one that was just built, field by
-// field, stalls the processor.
-template <typename Make>
-struct InPlace {
-  explicit InPlace(Make maker) : make(maker) {}
-  operator std::invoke_result_t<Make>() const { return make(); }
-
-  Make make;
-};
 
 // Rays of any attempts that take their next step together.
 template <typename Record>
@@ -32,10 +24,10 @@ struct Wave {
   // `cast` is a Cast, or an InPlace that makes one.
   void add(TraceOutbox::Attempt attempt, const Record& record, const auto& cast,
            const Lineage& lineage = {}) {
-    records.push_back(record);
+    append_ahead(records, record);
     attempts.push_back(attempt);
-    casts.emplace_back(cast);
-    lineages.push_back(lineage);
+    append_ahead(casts, cast);
+    append_ahead(lineages, lineage);
   }
   void add(const Wave& other) {
     for (size_t i = 0; i < other.size(); ++i)

@@ -27,7 +27,7 @@ class Speeds:
 
 def speeds_named(prim: Usd.Prim, name: str) -> list[Usd.Attribute]:
     """Those that are authored. As in Hydra, a primvar comes before the attribute."""
-    return [one for one in map(prim.GetAttribute, (f"primvars:{name}", name)) if one and one.HasAuthoredValue()]
+    return [one for one in map(prim.GetAttribute, (f"primvars:{name}", name)) if one.HasAuthoredValue() and one]
 
 
 def speeds_of(
@@ -55,7 +55,7 @@ def speeds_of(
 
 def _span_at(attribute: Usd.Attribute, frame: float) -> tuple[float, ...]:
     """The times of the sample that holds at the frame and of the next, if it has samples."""
-    span = attribute.GetBracketingTimeSamples(frame)
+    span = attribute.GetBracketingTimeSamples(frame) or ()
     return tuple(attribute.GetBracketingTimeSamples(frame + Usd.TimeCode.SafeStep()) if frame in span else span)
 
 

@@ -23,7 +23,7 @@ Nest = dict[tuple[str, str], dict[str, "Nest"]]
 class Object(NamedTuple):
     """What a shot can name."""
 
-    path: Sdf.Path  # Of the prim that draws it.
+    path: str  # Of the prim that draws it.
     visibility: dict  # Its values of other renderers' primvars.
     nest: Nest
     libraries: frozenset = frozenset()  # The paths of its prototypes that lie outside their point instancers.
@@ -49,7 +49,7 @@ def _searched_by(expression: Sdf.PathExpression) -> set[Sdf.Path]:
 
 
 class Link:
-    """One collection of one light. It outlives the payload that the light is in."""
+    """One collection of a light or of a render pass. It outlives the payload that its prim is in."""
 
     def __init__(self, stage, light, name):
         self.light = light.GetPath()
@@ -127,7 +127,8 @@ class ObjectLists:
             self._by_key[link.key] = self._list(link)
         return self._by_key[link.key]
 
-    def _list(self, link):
+    def exceptions_to(self, link: Link) -> list[str]:
+        """The objects that it leaves out if it starts from all, and otherwise those that it has."""
         usual, self._tries = link.starts_from_all, 0
         inner_rules = collections.defaultdict(list)
         for path in filter(Sdf.Path.IsPrimPath, link.subjects or () if link.is_expression else link.rules):
@@ -137,6 +138,10 @@ class ObjectLists:
         unusual = [name for name, one in candidates if self._includes(link, one, inner_rules) != usual]
         if self._tries > MOST_NESTED_PRIMS:
             self._refuse(link, f"its {link.name} has a pattern that is tried on only {MOST_NESTED_PRIMS} prims within nested instances")
+        return unusual
+
+    def _list(self, link):
+        usual, unusual = link.starts_from_all, self.exceptions_to(link)
         member_count = len(self._objects) - len(unusual) if usual else len(unusual)
         if member_count == len(self._objects) and link.has_fog:
             return None
@@ -164,16 +169,16 @@ class ObjectLists:
 
     def _includes(self, link: Link, one: Object, rules_at_or_under: dict[Sdf.Path, list[Sdf.Path]]) -> bool:
         """An instance goes by the prims that it draws, unless the link's rules say nothing of those."""
-        stage = self._context.stage
-        whole = link.includes(stage, one.path)
+        stage, own = self._context.stage, Sdf.Path(one.path)
+        whole = link.includes(stage, own)
         drawn = {tail: nest for (_, root), prims in one.nest.items() if root == "." for tail, nest in prims.items()}
-        prims = {Sdf.Path(f"{one.path}{tail}"): nest for tail, nest in drawn.items()} or {one.path: one.nest}
+        prims = {Sdf.Path(f"{one.path}{tail}"): nest for tail, nest in drawn.items()} or {own: one.nest}
         verdicts = set()
         for verdict in (verdict for path, nest in prims.items() for verdict in self._verdicts(link, path, nest)):
             verdicts.add(verdict)
             if len(verdicts) > 1:
                 break
-        inner_rules = [path for path in rules_at_or_under.get(one.path, ()) if path != one.path]
+        inner_rules = [path for path in rules_at_or_under.get(own, ()) if path != own]
         in_libraries = [path for root in self._libraries_for(link, one) for path in rules_at_or_under.get(root, ())]
         if verdicts == {link.starts_from_all} and not (inner_rules or in_libraries or link.is_expression):
             return whole
