@@ -79,7 +79,8 @@ The table has the worst excess in the dim one of two rooms, over contrasts of up
 | With barred neighbours counted, and a lone cell judged by itself | 4.4% | | |
 | **The same at 16** | 3.1% | 122 | -11% |
 
-A rule must not read the light of the cell that it bars. Such a rule keeps the lucky or the unlucky cells, and so has a bias in one direction.
+A rule must not read the light of the cell that it bars. Such a rule keeps the lucky or the unlucky cells, and so has a bias in one direction. Even the table's last row did so for lone cells and for very bright ones,
+which [halved the light of a room that is lit under its door](bugs/light-cache-darkens-a-room-lit-through-a-gap.md). The bound now never does.
 
 These were considered and not built. A short ray from each cut to the middle of its cell would be exact, but is a fourth ray for a path of three. Putting the brightness of the path's patch in the key needs no second round,
 but a patch that shows both rooms then mixes them as before.
@@ -131,15 +132,19 @@ Cutting later, at the seventh fibre or the 21st collision, cost 1.4 to 1.6 times
 
 ## The result
 
-**The aims for the kitchen and `market` are missed.** These are at 4K, on a busy machine, with a harbor of 300 MB and patches that no rule was tuned to:
+**The aims for the kitchen and `market` are missed.** These are at 4K, on a busy machine, with a harbor of 300 MB and patches that no rule was tuned to. They are from commit 34b67817, before the last change to the bound:
 
     bench/time_to_clean.py CASE --draw 7 --side 32 --reference 256
 
 | Case | Rays a path | Raw: clean at, times sooner | The same but for one patch | Denoised | Aim, raw and denoised |
 |---|---|---|---|---|---|
 | Kitchen | 6.7 to 3.0 | 48 samples, 2.4 | 16, 6.9, with a patch 9.7% off | 40, 2.5 | 8, 3 |
+| The flat | 7.6 to 3.0 | Never: a patch is 11% off, and a plain frame's 7.5% | 32, 3.1 | Never: 10% | No loss |
 | The Cornell box, not tuned to | 3.1 to 1.9 | 32, 3.0 | | 16, 2.6 | No loss |
 | The atrium, not tuned to | 7.6 to 3.0 | 20, 5.4 | | 48, 2.0 | No loss |
+
+On the quiet machine, with one seed, the old patches and a bound of 256, `market` would be about 6.4 times sooner at an estimated 32 samples. `street` was within every limit at 32 samples, 3.2 times sooner.
+`tavern` had a patch 17% off. None of these three is a run of the benchmark.
 
 **Why.** The limit on a patch's mean decides the kitchen. A dark nook is lit by the few cells about it, and those have some thousands of paths, which is under half a sample for each of its pixels. Their light has a long tail.
 So the nook is 5 to 11% off however many samples the frame has, and no row of the trials above mends that. One dark patch of `tavern`'s ceiling was 24% and 7% too bright with two seeds.
@@ -173,5 +178,5 @@ so it no longer counts as untuned. It was [then too bright](bugs/light-cache-bri
 
 - The noise of dark nooks. A second round of training, whose paths end in the first round's table, would have about a quarter of the variance for half the cost. It needs one more stage on a farm.
 - Half of the kitchen's variance is in which cell the first bounce hits. Guiding that bounce by the training would lower it, but a relit frame could then keep only the camera's hits.
-- The benchmark has not been run with its default references of 1,024 samples, or on `regatta`, `waterfront` and `dusk`.
+- The benchmark has not been run whole, on a quiet machine, or with its default patches and references. `market`, `street` and `tavern` have only one seed's trials at 4K, and `fur` and `cloud` have none.
 - Flicker was measured between seeds, and over eight positions of a camera in a small room. No animation of a character was rendered.

@@ -11,7 +11,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [While a standby is cut off from the workers, `verify` takes 12 s, and every fetch of an image took longer](cut-standby-delays-every-fetch.md)
-- [With a light cache, a room that is lit only through a narrow gap is too dark](light-cache-darkens-a-room-lit-through-a-gap.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
@@ -297,6 +296,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A prototype in a library lost its light's links](library-prototype-loses-links.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
 - [A light cache was a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
+- [With a light cache, a room that is lit only through a narrow gap was too dark](light-cache-darkens-a-room-lit-through-a-gap.md)
 - [A light cache leaked light through a thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [A control that Ferry knows for shapes is dropped on a light](light-drops-controls-of-shapes.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)

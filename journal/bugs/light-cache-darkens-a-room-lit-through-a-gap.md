@@ -1,6 +1,6 @@
-# With a light cache, a room that is lit only through a narrow gap is too dark
+# With a light cache, a room that is lit only through a narrow gap was too dark
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** its test.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** its test.
 
 **How it showed.** A thin wall parted a lit room from one with no lamp, and had a gap 1 m wide at its foot. These are the second room's means with `on`, over those of a plain frame, at 128 samples and 262,144 training paths.
 
@@ -16,10 +16,14 @@ The lit room was right within 0.4%.
 
 **Found by.** An independent tester of [the bound on a cell's light](light-cache-leaks-at-a-slanting-wall.md).
 
-**Cause.** Not found. The light comes from one small bright patch on the floor, which few training paths meet. The bound has made the error larger, but did not begin it.
+**Cause.** Few of the training's paths find any light in such a room, so half of its places had a bound of zero. The bound still read a cell's own light in two cases: if the cell had no neighbours, and if it was far brighter than they.
+So paths passed over every cell that had some light, and ended in those that happened to be black. With no bound the room was 1.6 times too bright, by a leak. The older figure's cause was not looked for, since its rules are gone.
 
-**Fix.** None yet. Render such a room without the cache.
+**Fix.** The bound never reads the cell's own light. A cell with no neighbours is taken to be as bright as the view's mean, and any other to have at least 1/256 of the light of the brightest other cell in its block.
+With gaps of 2 and 10 cm the room now has 1.02 of a plain frame's light.
 
-**Test.** `test_light_cache.Walls.test_a_room_keeps_the_light_that_comes_under_its_door`, which is marked as expected to fail.
+**Test.** `test_light_cache.Walls.test_a_room_keeps_the_light_that_comes_under_its_door`, which was seen to fail.
 
-**Attempts to break it.** None.
+**Cost.** Such a room gains less. With the narrower gap a path casts 5.3 rays, where a plain one casts 10.
+
+**Attempts to break it.** Without the share of the block's brightest cell, a sealed room had 0.05% of its neighbour's light with a training of 16,384 paths.

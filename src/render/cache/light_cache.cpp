@@ -12,6 +12,9 @@ namespace {
 constexpr double kLeastShareEnded = 1.0 / 3;
 // A path that ends deep within fur or a volume saves as much as this many that end at a surface.
 constexpr uint32_t kWorthOfADeepCut = 8;
+// A cell on the edge of a lit room may touch only black ones. So the light beside it is at least
+// that of the brightest other cell of its block, over this.
+constexpr float kMostContrastInABlock = 256;
 
 // These three read a row that `settle_cells` has made.
 Sum paths_of(std::span<const Sum> sums) { return sums[CellLayout::kCount] % kBarredMark; }
@@ -114,16 +117,22 @@ uint64_t LightCacheBuilder::encoded_light(const CellSums& settled, size_t row) {
   const CacheCell cell = settled.cell(row);
   double paths = 0;
   double light = 0;
+  float brightest = 0;
   for (const size_t step : {size_t{1}, ~size_t{0}}) {
     for (size_t other = row + step;
          other < settled.size() && settled.cell(other).place() == cell.place(); other += step) {
+      const std::span<const Sum> sums = settled.sums(other);
+      if (settled.cell(other).kind() == CacheCell::Kind::kOdds) continue;
+      const float brightness = max_component(mean_light(sums));
+      brightest = max(brightest, brightness);
       if (!cell.touches(settled.cell(other))) continue;
-      const auto count = static_cast<double>(paths_of(settled.sums(other)));
+      const auto count = static_cast<double>(paths_of(sums));
       paths += count;
-      light += count * to_double(max_component(mean_light(settled.sums(other))));
+      light += count * to_double(brightness);
     }
   }
-  const float beside = paths == 0 ? kInfinity : to_float(light / paths);
+  const float beside =
+      paths == 0 ? kInfinity : max(to_float(light / paths), brightest / kMostContrastInABlock);
   return LightCache::Color::encode(mean_light(settled.sums(row))) | uint64_t{bits_of(beside) >> 16}
                                                                         << LightCache::kBeside;
 }

@@ -136,8 +136,7 @@ class Walls(CacheTest):
         scene, shot = self.two_rooms(0, gap=0.02)
         plain = self.image(scene, spp=256, **shot).luminance[:, 26:]
         cached = self.image(scene, spp=256, **shot | CACHED | {"light_cache_paths": 1 << 18}).luminance[:, 26:]
-        with self.known_bug("light-cache-darkens-a-room-lit-through-a-gap"):
-            assert_allclose(cached.mean(), plain.mean(), rtol=0.1)
+        assert_allclose(cached.mean(), plain.mean(), rtol=0.1)
 
     def test_no_light_leaks_through_a_thin_wall(self):
         for angle, paths in (0, 1 << 18), (30, 1 << 18), (12, 1 << 14):
