@@ -125,6 +125,11 @@ def city(folder: str, layer: Sdf.Layer, look: Usd.Stage, scale: float) -> None:
     assets(folder, layer, int(400 * scale), 25, 33)
 
 
+def sketch(folder: str, layer: Sdf.Layer, look: Usd.Stage, scale: float) -> None:
+    """The city's prims, with a seventieth of its triangles."""
+    assets(folder, layer, int(400 * scale), 25, 4)
+
+
 def many(folder: str, layer: Sdf.Layer, look: Usd.Stage, scale: float) -> None:
     assets(folder, layer, int(1000 * scale), 4, 2)
 
@@ -199,7 +204,7 @@ def textures(folder: str, layer: Sdf.Layer, look: Usd.Stage, scale: float) -> No
         grid(layer, f"/set/wall{n}", 30, size, at, f"/looks/picture{n}")
 
 
-KINDS = {kind.__name__: kind for kind in (small, huge, city, many, subdiv, curves, instancer, crowd, textures)}
+KINDS = {kind.__name__: kind for kind in (small, huge, city, sketch, many, subdiv, curves, instancer, crowd, textures)}
 
 
 def write(folder: str, kind: str, scale: float) -> None:

@@ -87,6 +87,7 @@ def main() -> None:
     parser.add_argument("--first-core", type=int, default=0, help="so that several runs can go side by side")
     parser.add_argument("--readers", type=int, default=1, help="of each push; each further one has the next --cores cores")
     parser.add_argument("--memory", default="10GB", help="of each push")
+    parser.add_argument("--worker-memory", default="2GB", help="city:10 needs 4GB")
     parser.add_argument("--steps", nargs="+", default=[step[0] for step in STEPS])
     parser.add_argument("--check", action="store_true")
     parser.add_argument("--verbose", action="store_true")
@@ -96,7 +97,7 @@ def main() -> None:
     for name in options.names:
         stage = made_stage(name, options)
         with tempfile.TemporaryDirectory(prefix="ferry-edits-") as folder, LocalFarm(options.ferry, f"{folder}/farm") as farm:
-            farm.up("--workers", 4, "--worker-memory", "2GB", "--worker-threads", 1)
+            farm.up("--workers", 4, "--worker-memory", options.worker_memory, "--worker-threads", 1)
             print(f"{name}: {', '.join(measure(stage, farm, options))}", flush=True)
 
 

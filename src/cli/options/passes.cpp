@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "base/frame_pattern.h"
 #include "base/utf8.h"
 
 namespace ferry {
@@ -31,6 +32,10 @@ std::string Pass::in(std::string path) const {
           "{}: {} has the products {:.300}, and Ferry writes all their layers to one file; name "
           "that yourself",
           path, whose, as_plain_text(fmt::to_string(fmt::join(*products_, ", "))));
+    }
+    if (FramePattern(products_->front()).at(0).find('$') != std::string::npos) {
+      throw BadInput("{}: Ferry expands no variable in {:.300}; name the file yourself", path,
+                     as_plain_text(products_->front()));
     }
     put_in_place(path, kPlaceOfProduct, products_->front());
   }

@@ -162,6 +162,9 @@ class Settings(PassTest):
                 self.assert_fails(["render", stage, "--spp", 1, *options, "-o", "<pass>.exr"], mention)
         self.assert_fails(["render", stage], "--output")
         self.assert_fails(["render", self.front(SKY, *things(), layered()), "--pass", "fx"], "has no product")
+        product = prim("RenderProduct", "file", 'token productName = "$HIP/r.$F4.exr"')
+        stage = self.front(SKY, *things(), prim("RenderSettings", "own", "rel products = </file>"), product)
+        self.assert_fails(["render", stage, "--settings", "own", "--time", 1], "expands no variable")
         self.assertEqual(list(self.folder.glob("*.exr")), [])
 
 
