@@ -8,15 +8,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Open
 
-- [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
-- [A light cache is a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
-- [A light cache leaks a little light through a slanting thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
-- [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
-- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
 ## Fixed: lost data
@@ -164,6 +159,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A subdivided face of over 128 points came out lopsided](big-ngon-subdivides-lopsided.md)
 - [A PNG or JPEG sky from Blender 5.2 was too bright and pale](blender-5-sky-is-too-bright.md)
 - [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
+- [Blender's add-on rendered some everyday scenes wrongly, with no word](blender-add-on-drops-settings.md)
 - [Brushed metal from Blender was brushed across, and turned the wrong way](blender-anisotropy-turned.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
 - [Float images of a Blender that works in ACEScg had each other's spaces](blender-images-swap-their-spaces.md)
@@ -268,6 +264,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A frame that hid a payload cut to another camera](hidden-payload-changes-the-camera.md)
 - [Lights that were switched off in a payload turned the default lights on](hidden-payload-gets-default-lights.md)
 - [One holdout uncovers a stage's hidden cards](holdout-unhides-the-stages-cards.md)
+- [Passes that hold each other out did not add up with a light cache](holdouts-change-the-light-cache.md)
 - [Absorption ended at the first tinted thing in the water](ice-stops-absorption.md)
 - [With a closed shutter, instances are not matched by their `ids`](ids-unmatched-with-closed-shutter.md)
 - [The colour space, wrap or path of an image was misread](image-spaces-misread.md)
@@ -295,6 +292,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A prototype in a library lost its light's blockers](library-prototype-loses-blockers.md)
 - [A prototype in a library lost its light's links](library-prototype-loses-links.md)
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
+- [A light cache was a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
+- [A light cache leaked light through a thin wall](light-cache-leaks-at-a-slanting-wall.md)
 - [A control that Ferry knows for shapes is dropped on a light](light-drops-controls-of-shapes.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md)
@@ -643,6 +642,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Frames went on resting in an outage, though the workers with their pages were back](rest-outlasts-the-pages-return.md)
 - [A leader that keeps restarting keeps the lead](restarting-leader-keeps-the-lead.md)
 - [On a slow shared disk, half of a big farm was taken for hung, again and again](resting-disks-make-others-hang.md)
+- [Retries can swamp a store that serves very few calls, and the frame never starts](retries-swamp-a-tiny-store.md)
 - [Pushes and uploads took the disk that accepted jobs needed](room-of-accepted-jobs.md)
 - [A push or a job was refused for room that the farm could have made](room-that-never-came.md)
 - [One stray object with an odd key stops all collection in an S3 store](s3-odd-key-stops-collection.md)
@@ -694,6 +694,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
+- [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
@@ -884,6 +885,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that woke from a pause said that its disk still hung](stale-disk-wait-after-a-pause.md)
 - [A push that fitted was refused for the room that its own source had just given back](stale-room-refuses-a-push.md)
 - [A standby probed a silent leader a tick late](standby-probes-a-tick-late.md)
+- [A job that is stopped more often than its longest path takes gets no further](stops-outrun-long-paths.md)
 - [Smoke was refused for a fast voxel that carried none of it](stray-speed-is-refused.md)
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)

@@ -3,8 +3,8 @@
 #include "base/error.h"
 #include "client/farm_client.h"
 #include "client/viewer.h"
+#include "render/image/arriving_exr.h"
 #include "render/image/darkness_check.h"
-#include "render/image/exr_tiles.h"
 
 namespace ferry {
 
@@ -18,8 +18,10 @@ class ImageAssembler {
     bool keeps_image = true;
     Viewer* viewer = nullptr;  // It is shown each tile, and needs the image to be kept.
     bool has_manifest = true;  // A Cryptomatte's, which takes a download of the scene's index.
-    bool is_denoised = false;  // Its tiles come from a FarmDenoiser, and not from `fetch`.
     decltype(Image::attributes) attributes;  // For its header, besides the usual ones.
+    std::optional<ExrSettings> form;         // In place of the shot's.
+    // The file takes tiles of any count, and so only one `fetch` may be made.
+    bool is_preview = false;
   };
 
   // `job` is the answer about that one job. The image starts black, with no samples.
@@ -31,13 +33,9 @@ class ImageAssembler {
   // Fetches unfinished tiles too, if a viewer is ready for them; but so seldom that this takes no
   // more than a tenth of the time. The job's pilot stands in for tiles that have no samples yet.
   void refresh_viewer(const pb::JobInfo& job);
-  // For a tile that the caller has fetched. It is ignored unless it is intact, and among the sorted
-  // `asked`. Threads may bring different tiles at once.
-  void take(const pb::TilePixels& pixels, std::span<const uint32_t> asked);
-  bool are_final(std::span<const uint32_t> tiles) const;
   // Throws Failure if that is another job.
   void check_is_its_job(const pb::JobInfo& job) const;
-  // Makes `final_exr` appear. Every tile must be final.
+  // Makes `final_exr` appear. Every tile must be final, unless it is a preview.
   void commit_exr() { exr_->commit(); }
 
   const Shot& shot() const { return shot_; }
@@ -49,7 +47,12 @@ class ImageAssembler {
   uint32_t least_samples() const;
   uint32_t most_samples() const;
 
+  // It is given each final tile once, still compressed, from any thread.
+  std::function<void(uint32_t tile, ByteView data)> on_final_tile;
+
  private:
+  // Ignores a tile unless it is intact, and among the sorted `asked`.
+  void take(const pb::TilePixels& pixels, std::span<const uint32_t> asked);
   void show_pilot(uint32_t number);
   void check_darkness(uint32_t tile, ByteView data);
 
@@ -60,7 +63,7 @@ class ImageAssembler {
   const TileGrid tiles_;
   Image image_;
   DarknessCheck darkness_{shot_};
-  std::optional<TiledExrWriter> exr_;
+  std::optional<ArrivingExr> exr_;
   std::vector<uint32_t> samples_;  // Of each tile that has been taken.
   FarmClient::Clock::time_point next_refresh_;
   bool has_shown_pilot_ = false;

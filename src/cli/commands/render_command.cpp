@@ -133,6 +133,8 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   ChosenShot chosen = options.shot.choose(outline.shots, number, pass.import(),
                                           reading_of(options.scene, options.frames));
   options.finishing.request_layers(chosen.shot);
+  note_origin(chosen.shot, options.scene, time_of(options.import, number),
+              options.shot.import_options(options.import, number).shutter);
   outline.check(chosen.shot, chosen.name);
   const OutputFrame time = time_of(options.import, number);
   const std::string output = numbered(pass.in(options.output), time);
@@ -144,7 +146,7 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   const uint64_t peak = peak_resident_bytes();
   const uint64_t loading_peak = peak > earlier_peak && !loading_bytes ? peak : 0;
   if (!loading_bytes) loading_bytes = loading_peak - min(loading_peak, before);
-  const uint64_t finishing = options.finishing.least_bytes(chosen.shot.window());
+  const uint64_t finishing = options.finishing.least_bytes(chosen.shot);
   reference.require_room_for(chosen.shot, loading_peak, finishing);
   Training training;
   if (uses_light_cache(chosen.shot))
@@ -155,7 +157,7 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   ReferenceResult result = trace(frame, reference, viewer);
 
   malloc_trim(0);  // The tracers have ended, and writing needs their room.
-  options.finishing.write(result.image, output, reference.leave_room(finishing));
+  options.finishing.write(result.image, frame.shot, output, reference.leave_room(finishing));
   if (!options.stats.empty())
     write_stats(result, training, seconds_since(start), numbered(pass.in(options.stats), time));
   const PixelRect window = frame.shot.window();

@@ -14,6 +14,9 @@ constexpr Duration kTroubleLifetime = 10s;
 // The pauses double, and add up to a blip.
 constexpr uint32_t kAttempts = 6;
 constexpr Duration kFirstPause = 50ms;
+// A store that other nodes keep busy looks like a distant one, so only this much is put down to
+// distance.
+constexpr Duration kMostLatency = 2s;
 
 }  // namespace
 
@@ -75,7 +78,7 @@ void StoreLink::probe_soon(const StoreKeys& keys) {
     is_probing_ = false;
     if (!probing_.why.empty()) probe_soon(keys);
   };
-  runtime_.after(kBlip / 3, [this, key = keys.probe(), hear] {
+  runtime_.after(patience(kBlip / 3), [this, key = keys.probe(), hear] {
     submit(key, {&probing_, std::bind_front(&ObjectStore::get, store_, key, std::nullopt), hear});
   });
 }
@@ -110,7 +113,8 @@ void StoreLink::submit(const std::string& key, Call call) {
       call.trouble == &reading_ ? std::max(marker_seen_, object_seen_) : marker_seen_;
   if (marker.empty() || runtime_.now() - seen < kMarkerLifetime) return start(std::move(call));
   awaiting_the_marker_.push_back(std::move(call));
-  if (awaiting_the_marker_.size() > 1 && runtime_.now() - marker_asked_for_ < kBlip) return;
+  if (awaiting_the_marker_.size() > 1 && runtime_.now() - marker_asked_for_ < patience(kBlip))
+    return;
   marker_asked_for_ = runtime_.now();
   const auto go_on = [this, marker, asked = store_](Answer answer) {
     if (asked != store_) answer = {Status::kUnavailable, "the farm has just moved its store"};
@@ -136,6 +140,11 @@ void StoreLink::start(Call call) {
     answer.error = as_utf8(answer.error.substr(0, 400));
     if (!answer.ok() && answer.error.empty()) answer.error = "it failed, and gave no reason";
     answer.was_repeated = call.failures > 0;
+    if (const Instant now = runtime_.now();
+        answer.ok() && (now - began < quickest_ || now - quickest_at_ > kTroubleLifetime)) {
+      quickest_ = now - began;
+      quickest_at_ = now;
+    }
     note(*call.trouble, answer.ok() || answer.status == Status::kMissing ? "" : answer.error);
     if (answer.status == Status::kUnavailable && call.may_be_repeated &&
         ++call.failures < kAttempts && runtime_.now() - began < kCallTimeout &&
@@ -148,6 +157,12 @@ void StoreLink::start(Call call) {
     last_progress_ = runtime_.now();
   });
 }
+
+Duration StoreLink::prompt_time() const {
+  return std::max<Duration>(1s, std::min(quickest_, kMostLatency) * 3 / 2);
+}
+
+Duration StoreLink::patience(Duration least) const { return std::max(least, 3 * quickest_); }
 
 void StoreLink::note(Trouble& trouble, const std::string& why) {
   if (!why.empty() && (trouble.why.empty() || last_progress_ - trouble.last > kTroubleLifetime)) {
