@@ -47,6 +47,24 @@ Every such name used to be refused, so no stored shot changes.
 
 A scene lists 8,192 names. Past the end of a full list Ferry cannot tell a group from an object, and takes the name to be whole. Listing groups would be a change of format.
 
+## The figures
+
+The trial's shot of 431 K triangles was given three passes of mattes, and sent as 12 frames of 160 x 90 by one command. It is one run, on a busy machine.
+
+| What | Figure |
+|---|---|
+| Readings and pushes | 12, which took the client 34 CPU seconds |
+| Files that equal those of `ferry render` | All 36 |
+| The most that the sum of the passes misses the beauty by | 0.09%, in files of halves |
+| Frames of each pass that were traced after the animation update | 4, and 8 were unchanged |
+
+A worker and the leader were killed once the client had gone, but only one file was then left to write. `system.usd_passes.OnAFarm` kills them with every file still to be written.
+
+## Wrong guesses
+
+- The first version lost every `*`, because the importer drops the names that its scene lacks. The first tests, and an independent tester's comparison with USD's own membership, both found that.
+- `prune` first went by membership alone. A pruned prim takes all that is under it along, whatever the collection excludes.
+
 ## What is left
 
 - Several products of one pass are one file.

@@ -1,6 +1,6 @@
 # Reading only the units that have changed
 
-**Topic:** Importing and baking. **Question:** How does a push of a USD stage cost only what an edit changed? **Answer:** It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. **Key number:** The next frame of a stage of 1 GB is pushed in 1.8 s, and took 31
+**Topic:** Importing and baking. **Question:** How does a push of a USD stage cost only what an edit changed? **Answer:** It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. **Key number:** The next frame of a stage of 1 GB is pushed in 1.6 s, and took 31
 
 **Decision.** A push leaves a memo of each [unit](stage-units.md) in the farm's cache. A memo has no geometry, only a digest of each mesh. The plan knows groups of meshes by those digests,
 and the translator is run again for any that the plan needs.
@@ -35,7 +35,7 @@ That holds for memos, summaries and receipts. A memo is unpickled with a list of
 
 | What may change | What notices |
 |---|---|
-| One of the stage's own layers | A digest of what it says at the unit's prims, above them and at its needs. The specs are exported as a binary layer, which is exact for every type. A memo has each layer's stamp with that digest, so only a layer that was saved is looked at. |
+| One of the stage's own layers | A digest of what it says at the unit's prims, above them and at its needs. The specs are exported as text, which is exact for every type. If a layer of over 256 KB has a long array there, the layer's stamp stands for the digest. A memo has each layer's stamp with that digest, so only a layer that was saved is looked at. |
 | The order, offsets or metadata of those layers | They are part of each digest. A layer that says nothing about a unit is left out of its key. |
 | A layer that an arc brings in, a clip, an image, a grid or a MaterialX file | Its stamp. A file that was written after the translator began gets a stamp that never comes again. |
 | The arcs above an inner prim that a reference names | The prim's expanded index, which has the nodes that USD drops |
@@ -72,7 +72,6 @@ Other stages ran at the same time on other cores, two beside 20354d84 and three 
 | A first push | 24.1 to 28.0 | **30.1 to 34.7** | |
 
 The client's CPU time for a first push of `city` fell from 136 to 147 s to 62, and the workers' stayed near 40. Four readers gain little, since each translates everything and the four workers had the same five cores.
-Ten times the set was not run. By the figure for three times, it would take more than twice as long.
 
 The script had a slip, since mended: when it left out steps, the light's step made all the edits at once, and took the next frame too. So these rows are of that.
 
@@ -84,10 +83,48 @@ The script had a slip, since mended: when it left out steps, the light's step ma
 | `instancer` | 10.9 to 12.5 | **13.4 to 14.7** | 5.2 to 6.2 | 4.5 to 5.6 |
 
 **A reading that no memo spares is slower than it was.** Digests and keys add about a fifth to the translator's work on `small`, and meshes are now tessellated after the translation, and no longer during it.
-Three changes followed from these figures, and none has been timed: roots of skeletons count as payloads do when units are shared among assistants, since a crowd had none; a slight spec is digested as text;
+Three changes followed from these figures, and were timed only with those of the next section: roots of skeletons count as payloads do when units are shared among assistants, since a crowd had none; a slight spec is digested as text;
 and a fetch replays no records and ends with the walk, since an edit of `small` paid for the whole stage in each of its runs.
 
 The lock for each batch (a23bb0d9) was timed again on top of 04e9ce2c, and stays reverted. A first push of `city` took 27.9 to 34.0 s with it, and the client 55 to 66 CPU s against 62. Each group of meshes now has sums of its own, so few threads meet at a lock.
+
+## Making the first push as cheap as it was
+
+A profile of the translator was flat but for the digests. These changes followed. Only all of them together were timed, so each has its share of a profile beside it.
+
+| Change | What it had cost |
+|---|---|
+| Opinions are digested as text, and a large layer's geometry goes by that layer's stamp | The binary format needs a file, which USD syncs. That was 11% of reading `small`, and 28% of `crowd`. Comparing geometry in one process took about as long as reading it again in five. |
+| The bindings no longer test a prim before each call on it | 0.5 to 0.9 microseconds of a call that takes 0.2 to 1.5 without it |
+| A piece skips the planes of the cell tree that miss it | Routing was about 15% of the client's C++ on `city` |
+| A lone reader orders each cell as soon as it is sent | The workers waited until all geometry had been sent |
+
+These are wall seconds: the least and the most of three runs by turns, of 0.2.0 and f6d07f17, as above. Two other stages ran beside each on other cores, with both versions alike.
+
+| Stage and step | 0.2.0 | Now | Aim |
+|---|---|---|---|
+| `city`: a first push | 42.2 to 44.2 | 26.5 to 27.5 | 25: **missed** |
+| The same by four readers, one run | | 22.0 | 10: **missed** |
+| A light | | 1.4 to 1.5 | 2 |
+| The next frame; a material; a moved asset | | 1.4 to 1.6; 3.4 to 3.5; 3.4 to 3.5 | 5 |
+| `small`: a first push | 22.9 to 23.9 | 22.6 to 23.9 | |
+| A light | | 4.2 to 4.7 | 2: **missed** |
+| The next frame; a moved asset | | 4.0 to 4.3; 12.9 to 13.0 | |
+| `crowd`: a first push | 7.7 to 8.0 | 7.1 to 7.4 | |
+| `instancer` | 12.0 to 12.2 | **12.6 to 13.0** | |
+| `many` | 3.2 to 3.3 | **4.0 to 4.3** | |
+
+An edit of a light in the stage reuses as many rays as one in a shot. The trial's script `department/usd_light_edit_reuses_no_rays` holds, with 89% against 83%.
+
+**Why the aims are missed.**
+
+- A first push of `city` takes 50 CPU seconds in the client and 47 in the workers, which is 19 s of the five cores that they share. With four readers the workers' 45 still fall on four threads, and cells are ordered only once every reader has sent its share.
+- A light's edit in `small` composes 50,000 prims on one thread, which is about a third of the translator's time. The rest is flat: starting, listing units, replaying stubs, and the plan's summaries. USD could compose on threads, but the translator could then not fork safely.
+- A moved asset in `small` runs the translator four times, since the survey, the sums and the sending each turn out to need other neighbours.
+- `many` has 1,000 payloads of 32 triangles. Their memos, keys and sources are about a fifth of the translator's time, and no one part is over 5%.
+- **Ten times the set misses its aim.** `city:10` was tried once, and its first push was refused because the benchmark's workers of 2 GB could not hold it. Up to then no process had taken over 968 MB of a `--memory` of 4 GB.
+  `sketch` has the city's prims with few triangles. In one run on a busy machine, ten times that set took the client 6 CPU seconds for a light against 1, 5 for the next frame against 1, and 24 for a moved asset against 6.
+  Every memo is checked and every stub replayed, so only a memo of many units together could meet the aim.
 
 ## The options that lost
 
@@ -111,6 +148,7 @@ None of these was built.
 
 ## What is left
 
+- **The three fetches of an edit could be forks of one composed stage,** which would spare each about half its time.
 - **A first push should tessellate and survey while the translator runs.** The survey of a group needs nothing but the group.
 - **An edit still costs time in proportion to the stage,** though far less: composing the prims that are not in payloads, checking each memo, and the plan's summaries. A memo of the whole description
   of the scene, under the hash that readers meet on, would spare the plan when only the shot differs.
