@@ -153,7 +153,7 @@ the commits that it cites.
 | [cost-of-a-path](cost-of-a-path.md) | What is left when the profile of shading is flat? | Waits for memory, copies of records, and work done a lane at a time. | All but casting takes 0.65 to 0.74 of the time |
 | [cube-maps](cube-maps.md) | How does a sky in a cube's layout reach the renderer? | The importer resamples it by latitude and longitude. | a sun of one texel keeps its power within 5% |
 | [denoised-layers](denoised-layers.md) | How do denoised light groups and expressions still add up, and how is a light's halo removed? | Each is denoised alone, and the denoised beauty is then shared out to fit them; pixels near a light are denoised again without it. | The error round a bright lamp falls from 150 to 3 |
-| [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals and fades together, and that the workers keep. | 62 channels cost 2.3 times the work of a whole image, down from 7 |
+| [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals and fades together, and that the workers keep. | A frame of 60 channels takes 14 CPU s, down from 45, and a second fetch none |
 | [depth-by-kind](depth-by-kind.md) | How can a path have hundreds of vertices without paying credit for them? | They spend 65,536ths of its last credit. | A path starts with 18 credits, and not 594 |
 | [eight-hits-at-once](eight-hits-at-once.md) | Can shading use SIMD and keep its bits? | Yes, with one hit in each lane. | Whole frames 1.22 to 1.30 times as fast |
 | [film-parts](film-parts.md) | Where does a pixel keep what is not a sum? | In a list of parts behind one interface, which no other code names. | 21 files named Cryptomatte's counts, and now 3 do |

@@ -1,6 +1,6 @@
 # Denoising on the farm
 
-**Topic:** Shading and lights. **Question:** Who denoises a farm's image? **Answer:** The workers, in blocks that the client deals and fades together, and that the workers keep. **Key number:** 62 channels cost 2.3 times the work of a whole image, down from 7
+**Topic:** Shading and lights. **Question:** Who denoises a farm's image? **Answer:** The workers, in blocks that the client deals and fades together, and that the workers keep. **Key number:** A frame of 60 channels takes 14 CPU s, down from 45, and a second fetch none
 
 **Decision.** As a job's last tiles are traced, its client deals blocks of the image to the workers, which denoise them with 64 pixels of overlap, each in a process of its own, and keep the results.
 **Date:** 2027-01-08, and 2027-01-10 for [the pieces](#pieces-in-place-of-whole-tiles). **Status:** in use. The sections before that one describe the first design.
@@ -89,3 +89,18 @@ These are the worst steps, in the harbor at two samples and at a triangle's edge
 | 80, 64, with no fade, as before | | | 3.6 |
 
 So only a draft has 32.
+
+### What it gained
+
+`bench/denoising.py --workers 4 --resolution 896x448` ran once for each build, on a machine with a load of 60 to 80, so the CPU times are the ones to trust.
+
+| | Denoisers' CPU s: before, after | A second fetch | Seconds from the last sample to the file | The client's CPU s |
+|---|---|---|---|---|
+| 11 channels | 15, 13 | 15, 0 | 6.0, 5.2 | 0.2, 0.6 |
+| The same as a draft | 15, 3 | 15, 0 | 6.0, 2.2 | 0.2, 0.6 |
+| About 60 channels | 45, 14 | 47, 0 | 17.9, 6.4 | 0.5, 1.6 |
+
+Seven denoised light groups took that last frame from 14 CPU seconds to 51. A denoiser with them peaked at 175 MB.
+
+**The aim of 6 s for a denoised 4K frame of 16 samples on 400 workers was not measured.** There a block of the full quality has four fifths of the work that it had, and most of the 2 s of fetching now overlaps the frame and the blocks.
+That leaves an estimated 2 s after the last ray, so the full quality probably misses the aim. A draft's block has an eighth of the work. Beginning early gains only in a frame's tail, since a block needs 81 tiles from many keepers, and it was not measured by itself.

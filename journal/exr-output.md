@@ -75,3 +75,29 @@ OpenEXR writes the table of line offsets in a destructor, which swallows errors,
 to a file could leave a broken image and report success. Ferry encodes to memory and writes the
 bytes itself, as a hidden draft that is synced and then renamed. The price is one more copy of the
 image in memory.
+
+## Parts, compressions and the header
+
+A lighting department's trial found that a compositor decodes all 62 channels to show four. So a shot may ask for a part for each layer, and for a compression. Both are a key of the shot, as `half_floats` is, so jobs, sequences and the API carry them with no field of their own.
+
+| Who makes the other forms | For and against |
+|---|---|
+| Keepers compress a tile for each part | The client would still only append. But the parts would be tiled, and a keeper would need every coder. |
+| The client holds the whole image | It is the least code, and takes 2 GB for 62 channels at 4K, in the leader too. |
+| **The client keeps the compressed tiles on its disk, and writes a band at a time** | Any form comes from OpenEXR's own writer, in little memory. All the compressing comes after the last sample. |
+
+These are for a frame of 1920 x 1080 with 63 channels, most of them halves, on a busy machine. Reading is OpenImageIO's on one thread, three times. The rest are single runs.
+
+| | CPU s to read R, G, B and A | The client's CPU s, and peak MB | File, MB |
+|---|---|---|---|
+| ZIP tiles, the default | 3.7 to 4.1 | 0.5, 63 | 64 |
+| Parts, `zips` | 0.13 to 0.15 | 7.2, 144 | 79 |
+| Parts, `dwaa` | 0.08 to 0.09 | 8.8, 226 | 61 |
+
+`preview` of that frame now peaks at 141 MB, down from 618, and `diff` at 86, down from 1,078, in about the same CPU time. `preview --denoise` and a PNG still hold the whole image.
+
+The lossy coder takes any channel named R, G, B or Y for a colour, which would ruin a Cryptomatte's ids and a position. So those parts get `zips`, and such a file without parts is refused.
+**Wrong guess:** that it would keep bright light finite. An independent tester found a sun's disk made infinite. Clamping to the largest half did not mend that, since the coder's error then passes it, so the limit is 32,768.
+
+The header's source is the file's name, and not its path, so that machines with different mounts write the same header. A sequence's recipe leaves the name out, because each version of a stage has a new one. The frame's number is given to each job
+as it is made, and not kept in the reel, where it would lengthen every edit.
