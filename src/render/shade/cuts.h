@@ -44,6 +44,7 @@ class Cuts {
                 uint32_t unlinked) const;
   Mask cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) const;
   std::optional<LightCache::Entry> look_up(const Site& site) const;
+  bool is_too_bright(int lane, const LightCache::Entry& entry) const;
   void add_light(int lane, Rgb weight, const LightCache::Entry& entry) const;
 
   const Frame& frame_;
