@@ -92,13 +92,13 @@ So only a draft has 32.
 
 ### What it gained
 
-`bench/denoising.py --workers 4 --resolution 896x448` ran once for each build, on a machine with a load of 60 to 80, so the CPU times are the ones to trust.
+`bench/denoising.py --workers 4 --resolution 896x448` ran three times for each build, in turn, on a machine with a load of 60 to 90, so the CPU times are the ones to trust. Each cell has the range before, and then after.
 
-| | Denoisers' CPU s: before, after | A second fetch | Seconds from the last sample to the file | The client's CPU s |
+| | Denoisers' CPU s | The same, for a second fetch | Seconds from the last sample to the file | The client's CPU s |
 |---|---|---|---|---|
-| 11 channels | 15, 13 | 15, 0 | 6.0, 5.2 | 0.2, 0.6 |
-| The same as a draft | 15, 3 | 15, 0 | 6.0, 2.2 | 0.2, 0.6 |
-| About 60 channels | 45, 14 | 47, 0 | 17.9, 6.4 | 0.5, 1.6 |
+| 11 channels | 15 to 17; 13 to 14 | 15 to 16; 0 | 6.0 to 6.9; 5.0 to 5.5 | 0.2 to 0.3; 0.6 to 0.7 |
+| The same as a draft | 3 | 0 | 1.8 to 2.2 | 0.6 to 0.7 |
+| About 60 channels | 45 to 47; 14 | 47 to 49; 0 | 16.4 to 17.9; 5.8 to 6.4 | 0.5 to 0.6; 1.6 to 1.7 |
 
 Seven denoised light groups took that last frame from 14 CPU seconds to 51. A denoiser with them peaked at 175 MB.
 

@@ -319,6 +319,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry live` ignored an edited `shutter` and a saved source](live-reads-its-source-once.md)
 - [A solo showed all the lights of a shot with over 16 groups](live-solo-shows-all.md)
 - [`ferry live` gave a deleted light's changes to a new one](live-takes-new-light-for-deleted.md)
+- [A lossy EXR made very bright light infinite](lossy-exr-made-bright-light-infinite.md)
 - [A connection that USD could not follow was dropped in silence](lost-connections-ignored.md)
 - [The bar in a light path expression binds more loosely than in OSL](lpe-bar-binds-loosely.md)
 - [`channels` within a node's definition in a .mtlx file is ignored](materialx-channels-in-definition-ignored.md)
