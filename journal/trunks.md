@@ -47,3 +47,5 @@ The farm is cold, and has eight workers on a machine. For these runs a ray's tim
 [Fewer paths in flight](fewer-rays-and-messages.md) relieve the same ports, so with that change trunks gain less.
 
 **This gain needs several workers on a machine.** The studio's size has two, and keeps the grid. One worker with all of a machine's cores is better than either. `cloud` outlasted the time that its runs were given.
+
+48 real workers with TLS, on six loopback addresses of one machine, gave the same image as on the grid, also with a worker killed in mid-frame. That machine was overloaded and has no ports, so the run says nothing of speed.
