@@ -10,9 +10,9 @@ No image is wrong, and the job has never stood still for as long as the simulato
 **Cause.** Not found. The two scenes take turns, and jobs are often stopped for others. Each stop [discards the rays in flight](stops-outrun-long-paths.md), and [tiny workers](tiny-workers-outlast-the-simulator.md) have few in flight.
 Nobody has checked whether 20354d84 was much quicker with this seed. If it was, suspect [the smaller pieces](../work-in-seconds.md) or [the roll call](../roll-call.md).
 
-**Fix.** None yet.
+**Fix.** None was aimed at it. The seed ends in time at 626d3a7d, where [stopped jobs are held](../holding-a-stopped-job.md) and [links send less often](../fewer-rays-and-messages.md). That is one run, and any change to the roles acts like a new seed, so the bug stays open.
 
-**Test.** `simulator.Simulation/MixedFaults.KeepThePromises/5` expects this one seed to run out of time, and to fail in no other way. Its limit, workload and seeds are as they were.
+**Test.** `simulator.Simulation/MixedFaults.KeepThePromises/5` has this seed, which is no longer marked as expected to fail. Its limit, workload and seeds are as they were.
 
 **Cost.** None.
 

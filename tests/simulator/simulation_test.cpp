@@ -5,28 +5,19 @@
 #include <set>
 
 #include "base/units.h"
-#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
 
 // In `seeds` seeds from this one on, every promise must hold, and each of `expected` must be seen.
-// `too_slow` is a seed whose work is known to outlast its time. It may fail in no other way.
 void expect_promises_kept(Variation variation, uint64_t seeds,
-                          const std::vector<Sighting>& expected,
-                          std::optional<uint64_t> too_slow = {}) {
+                          const std::vector<Sighting>& expected) {
   Sightings seen;
   for (; seeds > 0; --seeds, ++variation.seed) {
     // Said beforehand, since a role's failed assertion ends the program.
     fmt::print(stderr, "{}\n", variation.replay_command());
     const Outcome outcome = simulate(variation.scenario());
-    if (variation.seed == too_slow) {
-      const bool is_too_slow = outcome.violation.find(" s of work, ") != std::string::npos;
-      EXPECT_TRUE(is_too_slow || outcome.violation.empty()) << outcome.violation;
-      testing::known_bug("crowded-tiny-farm-crawls", !is_too_slow, outcome.violation);
-    } else {
-      EXPECT_EQ(outcome.violation, "") << variation.replay_command();
-    }
+    EXPECT_EQ(outcome.violation, "") << variation.replay_command();
     for (size_t i = 0; i < seen.counts.size(); ++i) seen.counts[i] += outcome.sightings.counts[i];
   }
   for (const Sighting sighting : expected)
@@ -296,7 +287,7 @@ class MixedFaults : public ::testing::TestWithParam<uint64_t> {};
 
 TEST_P(MixedFaults, KeepThePromises) {
   constexpr uint64_t kSeeds = 40;
-  expect_promises_kept({.seed = 1000 + GetParam() * kSeeds}, kSeeds, {kFrame}, /*too_slow=*/1229);
+  expect_promises_kept({.seed = 1000 + GetParam() * kSeeds}, kSeeds, {kFrame});
 }
 
 INSTANTIATE_TEST_SUITE_P(Simulation, MixedFaults, ::testing::Range<uint64_t>(0, 8));
