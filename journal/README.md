@@ -169,6 +169,7 @@ the commits that it cites.
 | [material](material.md) | How is a layered material evaluated? | In closed form, with no random walk. | Within 4% of a walk for a smooth coat |
 | [nested-glass](nested-glass.md) | How does glass within glass refract, on any worker? | A ray carries each solid's index and priority, and an outranked surface is a clear pane. | 0.2 to 1.3% more instructions in other scenes |
 | [object-visibility](object-visibility.md) | How does an object cast no shadows, with no bias? | A path forks where it meets one. | - |
+| [ordinary-paths](ordinary-paths.md) | What makes a path cheaper among textured triangles and many lights, where the profile is flat? | Little: fewer waits for memory: for the wave's own records, and for the TLB. | 1.02 to 1.07 times as fast in those views on a quiet machine, with the same pixels; over fifteen scenes, 1.12 times 0.2.0 |
 | [shadow-terminator](shadow-terminator.md) | How is a coarse mesh's shadow edge smoothed? | Only a shadow ray that the flat triangle would refuse is lifted. | 0.4% more instructions |
 | [subsurface](subsurface.md) | How does a walk under skin cross regions, overlaps and open edges? | Each step is a ray, guided by its weight and height alone. | A given noise in 0.4 of Cycles' time |
 | [textures](textures.md) | How are textures stored and filtered? | In pages of 32 x 32 texels, at a level that the ray chooses. | One sample a pixel reads 2 to 13% of the harbor's textures |

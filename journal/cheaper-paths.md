@@ -3,7 +3,7 @@
 **Topic:** Measurements. **Question:** Is a plain path 1.25 times as fast, on all kinds of scene? **Answer:** No. Slivers, nests and fur have gained, and small scenes hardly at all. **Key number:** 1.13 by the geometric mean, with the same pixels
 
 **Finding.** [Probing instances](probing-instances.md), [curves in the caster's rounds](curves-in-the-rounds.md), [slivers](slivers.md) and a cheaper test of the shot's lights make a path 1.13 times as fast. The aim was 1.25.
-**Date:** 2027-01-10. **Status:** current.
+**Date:** 2027-01-10. **Status:** [ordinary-paths](ordinary-paths.md) has the later figures, against 0.2.0.
 
 ## Method
 
