@@ -17,6 +17,4 @@ It refuses every shader node that feeds a material's output unless the node is k
 
 **Cost.** The add-on visits every instance twice for each frame, and walks the nodes of each material in use.
 
-**Cost.** The add-on visits every instance once for each frame.
-
 **Attempts to break it.** The tester who found it ran the eleven scenes again, with five others. Each was like Cycles' picture or was refused by name. Cycles' own film exposure is still ignored.

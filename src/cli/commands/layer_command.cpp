@@ -109,8 +109,8 @@ void add_layer_command(CLI::App& program) {
     command.remove_option(command.get_option(choice));
   options->farm.add_to(command);
   command.footer(
-      "The layer renders the shot's very bits, or is not written. With --farm the stage is read "
-      "by a push, and is not baked here.");
+      "The layer renders the shot's very bits, or is not written.\n"
+      "With --farm the stage is read by a push, and is not baked here.");
   command.callback([options] { write_shot_as_layer(*options); });
 }
 

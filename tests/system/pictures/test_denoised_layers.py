@@ -3,6 +3,7 @@
 import json
 
 import numpy
+
 from harness import read_exr
 from made_scenes import Gltf, ball, camera, lambert, rotate, scale, square, translate
 from sequences import SequenceTest

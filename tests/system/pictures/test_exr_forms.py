@@ -6,6 +6,7 @@ import sys
 
 import numpy
 import OpenImageIO
+
 from harness import FERRY, ROOT, read_exr, write_exr
 from made_scenes import camera
 from sequences import SMALL, SequenceTest
