@@ -290,7 +290,7 @@ the commits that it cites.
 | [where-the-time-goes](where-the-time-goes.md) | How far is the main job from the hardware's limit, and why? | A warm frame takes 1.6 times its rendering, and a cold or closed one 2.6, because copies fill the ports. | 10.0 to 11.7 s for a new seed, against a limit of 7 |
 | [wide-beside-the-release](wide-beside-the-release.md) | What do early copies, work sized in seconds, the light cache and the faster caster gain together on a real network? | A plain frame is no sooner. Its first picture is, and so is a frame with a light cache. | A new seed takes 18.4 to 20.4 s against 17.7 to 20.7, and a cached `market` 12 to 13 s against 78 |
 | [wide-runs](wide-runs.md) | How fast is the main job on 400 workers, beside 50a9a74? | Every run on real machines is listed. | – |
-| [wide-with-trunks](wide-with-trunks.md) | What do trunks, a slow start, the cheaper path and a frame that does not wait for its pilot gain together on a real network? | Not yet measured. | None yet |
+| [wide-with-trunks](wide-with-trunks.md) | What do trunks, a slow start, the cheaper path and a frame that does not wait for its pilot gain together on a real network? | About a tenth, which one run cannot tell from the hosts' noise, and a third fewer messages. | A new `tavern` takes 16.6 s against 18.7, and a new `regatta` 15.4 against 15.2 |
 
 <!-- The end of what it writes. -->
 
