@@ -132,7 +132,7 @@ Cutting later, at the seventh fibre or the 21st collision, cost 1.4 to 1.6 times
 
 ## The result
 
-**The aims for the kitchen and `market` are missed.** These are at 4K, on a busy machine, with a harbor of 300 MB and patches that no rule was tuned to. They are from commit 34b67817, before the last change to the bound:
+**Of the aims above no loss, only `cloud`'s is met.** These are at 4K, on a busy machine, with a harbor of 300 MB and patches that no rule was tuned to. They are from commit 34b67817, before the last change to the bound:
 
     bench/time_to_clean.py CASE --draw 7 --side 32 --reference 256
 
@@ -143,12 +143,20 @@ Cutting later, at the seventh fibre or the 21st collision, cost 1.4 to 1.6 times
 | The Cornell box, not tuned to | 3.1 to 1.9 | 32, 3.0 | | 16, 2.6 | No loss |
 | The atrium, not tuned to | 7.6 to 3.0 | 20, 5.4 | | 48, 2.0 | No loss |
 
-On the quiet machine, with one seed, the old patches and a bound of 256, `market` would be about 6.4 times sooner at an estimated 32 samples. `street` was within every limit at 32 samples, 3.2 times sooner.
-`tavern` had a patch 17% off. None of these three is a run of the benchmark.
+These are from the same command at commit 7bfecfba. The six cases ran side by side on a machine of 32 cores that had no other work. `fur` and `cloud` had `--resolution 1920x1080 --patches 24 --reference 128`.
+
+| Case | Rays a path | Raw: clean at, times sooner | The same but for one patch | Denoised | Aim, raw and denoised |
+|---|---|---|---|---|---|
+| `market` | 10.5 to 3.1 | Never: a patch is 3.4% off | 28, 7.2 | Never, by that patch. Else 64, 3.0 | 8, 3 |
+| `street` | 5.3 to 3.0 | Never: a patch is 4.4% off | 40, 2.6 | Never: 17% more error | 3 |
+| `tavern` | 9.2 to 5.1 | Never: a flicker of 1.17 against 1.02. At 64 it is 1.7 | | Never: a patch is 6% off | 3 |
+| The hall, not tuned to | 8.8 to 2.7 | 24, 6.7 | | Never: 1% more error | No loss |
+| `cloud`, `deep` | 48 to 10 | 16, 13 | | 20, 9.7 | 3 |
+| `fur`, `deep` | 25 to 7.2 | Never: a patch is 4.2% off, and the flicker is 1.04. At 64 it is 3.5, with a quarter of the error | | Never | 3 |
 
 **Why.** The limit on a patch's mean decides the kitchen. A dark nook is lit by the few cells about it, and those have some thousands of paths, which is under half a sample for each of its pixels. Their light has a long tail.
 So the nook is 5 to 11% off however many samples the frame has, and no row of the trials above mends that. One dark patch of `tavern`'s ceiling was 24% and 7% too bright with two seeds.
-In `market` the blocks decide. They equal a plain frame's at about 32 samples, and a gain of 8 would need 24. A cached path also costs 0.3 of a plain one there, and 0.55 in the kitchen, since it keeps the camera's ray, the film and the first shading.
+The same limit decides `market` and `street`. But for it, `market` is clean at 28 samples, and a gain of 8 would need 24. A cached path also costs 0.3 of a plain one there, and 0.55 in the kitchen, since it keeps the camera's ray, the film and the first shading.
 
 **Beside Cycles 4.5,** with its light tree off, in the kitchen at 512 x 288. The variance is that of displayed levels between two seeds, so it has the training's noise but not the cache's bias. Times are CPU seconds on a busy machine, less loading.
 
@@ -178,5 +186,5 @@ so it no longer counts as untuned. It was [then too bright](bugs/light-cache-bri
 
 - The noise of dark nooks. A second round of training, whose paths end in the first round's table, would have about a quarter of the variance for half the cost. It needs one more stage on a farm.
 - Half of the kitchen's variance is in which cell the first bounce hits. Guiding that bounce by the training would lower it, but a relit frame could then keep only the camera's hits.
-- The benchmark has not been run whole, on a quiet machine, or with its default patches and references. `market`, `street` and `tavern` have only one seed's trials at 4K, and `fur` and `cloud` have none.
+- The benchmark has not been run with its default patches, references and harbor, nor `fur` and `cloud` at 4K. `regatta`, `waterfront` and `dusk` have not been run.
 - Flicker was measured between seeds, and over eight positions of a camera in a small room. No animation of a character was rendered.
