@@ -154,6 +154,8 @@ These are from the same command at commit 7bfecfba. The six cases ran side by si
 | `cloud`, `deep` | 48 to 10 | 16, 13 | | 20, 9.7 | 3 |
 | `fur`, `deep` | 25 to 7.2 | Never: a patch is 4.2% off, and the flicker is 1.04. At 64 it is 3.5, with a quarter of the error | | Never | 3 |
 
+At that commit the kitchen, on the busy machine, was clean at the same counts, and its gains were 2.7, 7.6 and 2.6.
+
 **Why.** The limit on a patch's mean decides the kitchen. A dark nook is lit by the few cells about it, and those have some thousands of paths, which is under half a sample for each of its pixels. Their light has a long tail.
 So the nook is 5 to 11% off however many samples the frame has, and no row of the trials above mends that. One dark patch of `tavern`'s ceiling was 24% and 7% too bright with two seeds.
 The same limit decides `market` and `street`. But for it, `market` is clean at 28 samples, and a gain of 8 would need 24. A cached path also costs 0.3 of a plain one there, and 0.55 in the kitchen, since it keeps the camera's ray, the film and the first shading.

@@ -11,7 +11,7 @@ It was worse if the second room was dim and not black. With 1/200 of the light i
 Further rules caught most of that, but only beside a room that was a thousand times darker. Deep cells had no rule.
 
 **Fix.** The training now also sums its paths by patches of the view, so the frame knows the true light about each pixel. A path goes on if the place where it would end is over 16 times as bright as that.
-This needs no knowledge of the wall, so it holds for deep cells too. A black room gets nothing at all. A dim one was at most 3.1% too bright, over contrasts from 8 to 200, with the smallest training that Ferry chooses.
+This needs no knowledge of the wall, so it holds for deep cells too. A black room gets next to nothing. A dim one was at most 3.1% too bright, over contrasts from 8 to 200, with the smallest training that Ferry chooses.
 
 **Test.** The reproduction, `Walls.test_a_dim_room_keeps_its_light_beside_a_bright_one` and `Deep.test_no_light_leaks_through_a_thin_wall_in_smoke`. All three were seen to fail.
 
@@ -19,3 +19,4 @@ This needs no knowledge of the wall, so it holds for deep cells too. A black roo
 
 **Attempts to break it.** With only 16,384 paths a dim room was up to 8% too bright. A dark place that is narrower in the view than two patches, or 32 pixels of the training, has only the rule for walls.
 An independent tester's sealed rooms were exactly black behind a pleated wall and a bowed one, and three dim rooms were 0.2 to 5.7% too bright. But [a room that is lit through a gap](light-cache-darkens-a-room-lit-through-a-gap.md) was far too dark.
+Since [the bound stopped reading a cell's own light](light-cache-darkens-a-room-lit-through-a-gap.md), an independent tester has found 0.01% behind a pleated wall, and a room with 1/1000 of the light 7% too bright.
