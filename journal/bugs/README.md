@@ -11,6 +11,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [While a standby is cut off from the workers, `verify` takes 12 s, and every fetch of an image took longer](cut-standby-delays-every-fetch.md)
+- [A light cache still lets a trace of light through a pleated wall](light-cache-leaks-faintly-behind-a-pleated-wall.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)

@@ -5,7 +5,7 @@ import json
 import numpy
 from numpy.testing import assert_allclose, assert_array_equal
 
-from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, glass, lambert, metal, rotate, scale, square, translate
+from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, glass, grid, lambert, metal, rotate, scale, square, translate
 from usd_stages import bound
 from usd_volumes import box, smoke, volume
 
@@ -146,6 +146,18 @@ class Walls(CacheTest):
                 lit, dark = image.luminance[:, :22], image.luminance[:, 26:]
                 self.assertLess(dark.mean(), 1e-4 * lit.mean())
                 self.assertLess(rays, 6)
+
+    def test_a_sealed_room_is_black_behind_a_pleated_wall(self):
+        _, shot = self.two_rooms(63)
+        turn = translate(0.013, 0, 0) @ rotate(63, 0, 1, 0)
+        pleats = grid(42, lambda u, v: (0.06 * (numpy.rint(42 * v) % 2 - 0.5), 2.1 * u - 1.05, 2.1 * v - 1.05))
+        scene = Gltf().add(cube().inside_out(), lambert(0.8), turn).add(pleats, lambert(0.8), turn)
+        self.assertEqual(self.image(scene, spp=16, **shot).luminance[:, 26:].max(), 0)
+        image = self.image(scene, spp=64, **shot | CACHED | {"light_cache_paths": 1 << 18})
+        lit, dark = image.luminance[:, :22], image.luminance[:, 26:]
+        self.assertLess(dark.mean(), 1e-4 * lit.mean())
+        with self.known_bug("light-cache-leaks-faintly-behind-a-pleated-wall"):
+            self.assertEqual(dark.max(), 0)
 
     def test_a_moving_camera_does_not_flicker(self):
         """It slides past a plain wall. Each frame's mean is held against that of a plain frame."""
