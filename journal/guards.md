@@ -25,7 +25,10 @@ The kernel's guards pass there, as they should: its extra work paid for right pi
 
 **Margins.** One build always gives the same simulated counts, but any change to a role acts like a new seed. So each margin is wider than three or four seeds differed: seconds by up to 5%, idle shares
 by up to 28%, messages and bytes by up to 10%. On two cores with four jobs, instructions were the same to five digits, and bytes a packet within 0.4%. Only an AMD processor has run them.
-They take 175 s of CPU time.
+They took 175 s of CPU time, and the sixteen seeds of `lights` have since added about 300 s on a busy machine.
+
+**Records that became worse.** `traced.market.result_bytes_a_path` rose by 6% with [smaller pieces](work-in-seconds.md), probably because results are merged only within a piece. The cause was not isolated, and the count has since fallen from 96 to 43.
+`traced.market.bytes_a_hop` rose from 56 to 63 with [the slow start](fewer-rays-and-messages.md), while hops fell by 13%. `lights.moved.cast_percent` rose from 47.1 to 50.4 when it became the mean of sixteen seeds, since its one seed had been a lucky one.
 
 **What did not work.**
 

@@ -190,7 +190,7 @@ The same reader compared these as their authors handed them over.
 | The marks on `BusyDisks`, `WalksBetweenStops` and two tests of the light cache are gone | No | Stricter. The limits are the same, and the two simulated tests must hold in eight timings |
 | `IsCountedByExplainIfAPauseDiscardsIt` runs another job in the pause | It became so, since a lone pause discards nothing | Yes, and a new test holds a lone pause to no waste at all |
 | An idle farm's copies displace nothing | It became so, since they now displace colder ones | Yes. The new test bounds the room, and names the replicas that must stay |
-| The guard `lights.moved.cast_percent` is a mean of seeds | Yes. By its author's figures it failed five of sixteen seeds with no change | **Slightly weaker** at daa90d12, whose limit for four seeds is 52.9, where one seed's was 51.8. It catches a large rise more surely, and a small one less often |
+| The guard `lights.moved.cast_percent` is a mean of seeds | Yes. By its author's figures it failed five of sixteen seeds with no change | **Slightly weaker** at daa90d12, whose limit for four seeds is 52.9, where one seed's was 51.8. It catches a large rise more surely, and a small one less often. It is now the mean of sixteen seeds, as the checker asked, with a limit of 51.4 |
 | `BatchRouter.HurriesAgain…` allows 100 ms for 50 | It became so, since a hurried link now sends half as often | It follows that constant, and still tells a hurry from a busy link's 158 ms. `NorDoTheirFirstPasses` is stricter |
 | `HomeTest.LeavesMostOfASmallJob…` first returns some credit | It became so, since a job's window now starts small | Yes, with the same limit once the window has grown |
 | The guard `traced.market.bytes_a_hop` rose from 56 to 63 | No | **Weaker** by itself. The record of hops fell by 13%, so the two together allow fewer bytes for a path |

@@ -101,7 +101,7 @@ TRIALS = {
     ),
     "lights": simulation(
         "--harbor 40MB --workers 8 --replicas 100 --width 256 --height 144 --spp 12",
-        4,
+        16,
         reuse,
         cold="waterfront",
         warm="waterfront",
