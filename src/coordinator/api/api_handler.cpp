@@ -13,6 +13,17 @@ namespace {
 
 constexpr Duration kUploadTime = 5min;
 
+// A frame may be ordered by its scene's file, and again by the scene's name. The two shots then
+// differ only in the name of the file. Returns the job's shot if the request's is that near to it.
+std::optional<std::string> as_first_ordered(const pb::SubmitRequest& request,
+                                            const pb::JobRecord& job) {
+  Shot shot = parse_shot(request.shot(), "the shot");
+  shot.exr.source = parse_recorded_shot(job.bare_shot(), "a job's shot").exr.source;
+  std::string text = shot_to_json(shot);
+  if (BlobId::of(bytes_of(text)) != blob_id(job.shot())) return std::nullopt;
+  return text;
+}
+
 void check_size(const pb::BlobRef& image, uint64_t bytes) {
   if (bytes != image.bytes())
     throw BadInput("the image {} has {} bytes, and the request says {}", image.id(), bytes,
@@ -156,6 +167,21 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
 void ApiHandler::submit_frame(const pb::SubmitRequest& request, const Reply& reply) {
   pb::JobRecord least = outline_of(request);
   least.mutable_shot()->set_bytes(0);
+  if (const pb::JobRecord* first = board_.record_with_key(request.request_key());
+      first != nullptr && first->shot().id() != least.shot().id()) {
+    const auto go_on = [this, request, least, reply](Result<std::optional<std::string>> text) {
+      pb::SubmitRequest same = request;
+      if (text.value && *text.value) {
+        same.set_shot(std::move(**text.value));
+      } else {
+        board_.twin_of(least);  // This refuses it, unless the job has expired meanwhile.
+      }
+      submit_frame(same, reply);
+    };
+    return context_.runtime.offload(
+        Runtime::Pool::kCompute, [request, job = *first] { return as_first_ordered(request, job); },
+        lifetime_.guard(reply.catching(go_on)));
+  }
   const pb::JobRecord* twin = board_.twin_of(least);
   // If the farm has lost this shot, it is stored again even on a repeated request or a full queue.
   if (!board_.awaits_shot(blob_id(least.shot())) &&
