@@ -277,6 +277,7 @@ the commits that it cites.
 | [cheaper-paths](cheaper-paths.md) | Is a plain path 1.25 times as fast, on all kinds of scene? | No. Slivers, nests and fur have gained, and small scenes hardly at all. | 1.13 by the geometric mean, with the same pixels |
 | [cost-of-the-fixes](cost-of-the-fixes.md) | What have the fixes since d44ac740 cost? | Nothing that shows in a frame. Animated stages are read more slowly. | 30 to 50% more CPU to bake one |
 | [earlier-verdicts](earlier-verdicts.md) † | Which held up to d44ac740? | The first 112, with their evidence, and where the manual promised less. | - |
+| [first-frames-by-turns](first-frames-by-turns.md) | Is a first frame on tight workers 1.4 times as fast as in 0.2.0, and has a relight of `market` become slower? | No, and a tinted relight has. | First frames are 0.93 to 1.24 times as fast; tinted lights take 9% longer |
 | [harbor](harbor.md) † | What scene do the benchmarks use? | A generated city whose parts all have the same budget. | From 10 MB to 1.5 TB |
 | [production-harbor](production-harbor.md) | How do workers of 48 MB make a groom or a grid of gigabytes? | As series of small parts, of which only those that move name the frame. | 100 M hairs and 10^10 voxels |
 | [real-machines](real-machines.md) † | Does it scale from 16 machines to 64? | Warm frames do, and first frames fall short. | 3.4 to 5.3 times as fast when warm |
