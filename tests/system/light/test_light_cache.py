@@ -5,7 +5,21 @@ import json
 import numpy
 from numpy.testing import assert_allclose, assert_array_equal
 
-from made_scenes import Gltf, MadeSceneTest, ball, camera, cube, glass, grid, lambert, metal, rotate, scale, square, translate
+from made_scenes import (
+    Gltf,
+    MadeSceneTest,
+    ball,
+    camera,
+    cube,
+    glass,
+    grid,
+    lambert,
+    metal,
+    rotate,
+    scale,
+    square,
+    translate,
+)
 from usd_stages import bound
 from usd_volumes import box, smoke, volume
 
