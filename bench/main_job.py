@@ -7,6 +7,7 @@ import argparse
 import concurrent.futures
 import json
 import pathlib
+import random
 import statistics
 import subprocess
 import sys
@@ -19,7 +20,6 @@ from harbor_bench import PRODUCTION_SHOTS, ROOT, SIZES, recipe_of, relight
 OUTDOOR_SHOTS = ("aerial", "street", "waterfront")
 ARTISTS = 6
 NEW_SEED = "new lights, new seed"
-DRAFT_INTERVAL_S = 3
 # The column's title, the figure of a frame, and its format.
 COLUMNS = (
     ("Picture", lambda frame: frame.get("first_picture_s", frame["first_preview_s"]), ".1f"),
@@ -103,11 +103,11 @@ class MainJob:
         print(f"{row}: job {frame['job']} took {frame['wall_s']:.1f} s", flush=True)
         time.sleep(self.options.pause)
 
-    def render_draft(self, row):
+    def render_draft(self, row, view="waterfront", artist=ARTISTS):
         """A draft has a sixty-fourth of a final's paths."""
         width, height = map(int, self.resolution.split("x"))
         size = (f"{width // 4}x{height // 4}", self.spp // 4)
-        self.render(row, self.new_shot("waterfront"), size=size, artist=f"artist-{ARTISTS}")
+        self.render(row, self.new_shot(view), size=size, artist=f"artist-{artist}")
 
     def step_generate(self):
         term = json.loads(self.ferry("status", "--json"))["term"]
@@ -175,16 +175,23 @@ class MainJob:
             self.render_draft("draft, idle farm")
 
     def step_artists(self):
+        """Each drafter keeps to one view, and looks at each draft for a random time."""
+
+        def draft_beside(finals, number):
+            chance = random.Random(number)
+            view = OUTDOOR_SHOTS[-1 - number % len(OUTDOOR_SHOTS)]
+            while concurrent.futures.wait(finals, chance.uniform(0, 2 * self.options.draft_interval)).not_done:
+                self.render_draft("draft beside the finals", view, ARTISTS + number)
+
         shots = [self.new_shot(OUTDOOR_SHOTS[n % len(OUTDOOR_SHOTS)]) for n in range(ARTISTS)]
-        with concurrent.futures.ThreadPoolExecutor(ARTISTS) as pool:
+        with concurrent.futures.ThreadPoolExecutor(ARTISTS + self.options.drafters) as pool:
             finals = [
                 pool.submit(self.render, f"{ARTISTS} finals at once", shot, artist=f"artist-{n}")
                 for n, shot in enumerate(shots)
             ]
-            while concurrent.futures.wait(finals, timeout=DRAFT_INTERVAL_S).not_done:
-                self.render_draft("draft beside the finals")
-            for final in finals:
-                final.result()
+            drafters = [pool.submit(draft_beside, finals, n) for n in range(self.options.drafters)]
+            for artist in finals + drafters:
+                artist.result()
 
     def step_fault(self):
         """Repeats the last new seed of `relight`, whose image it must equal. The caller makes the fault."""
@@ -222,7 +229,7 @@ def main():
     add("size", choices=SIZES)
     add("steps", nargs="+", choices=steps, metavar="STEP", help=", ".join(steps))
     add("--farm", required=True, help="the farm file")
-    add("--farm-files", type=pathlib.Path, help="with tokens: artist-0.json to artist-6.json")
+    add("--farm-files", type=pathlib.Path, help="with tokens: artist-0.json, artist-1.json and so on")
     add("--out", type=pathlib.Path, required=True, help="the folder for figures and explanations")
     add("--images", type=pathlib.Path, help="the folder for shots and images (default: --out)")
     add("--repeats", type=int, default=3)
@@ -230,6 +237,8 @@ def main():
     add("--spp", type=int, help="in place of the size's own")
     add("--cached-spp", nargs="+", type=int, default=[8, 16], help="for the step `cached`")
     add("--pause", type=float, default=0, help="seconds after each frame, as if its artist were looking at it")
+    add("--drafters", type=int, default=1, help="artists who send drafts in the step `artists`")
+    add("--draft-interval", type=float, default=3, help="mean seconds between the drafts of each of those")
     add("--label", default="fault", help="what the report calls the frame of the step `fault`")
     add("--crops", type=int, default=4, help="for the step `verify` to check in each frame")
     add("--timeout", type=float, default=600, help="seconds for any one command")

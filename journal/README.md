@@ -92,6 +92,7 @@ the commits that it cites.
 | [giving-way](giving-way.md) | When is a leader or a worker with one lasting fault passed over? | Once another has shown that it would do better. | - |
 | [holding-a-stopped-job](holding-a-stopped-job.md) | What becomes of a job's rays when it stops? | Workers keep the job loaded, and give it no turns, until other work needs its memory. | A pause of two minutes retries and discards no path |
 | [hung-disks](hung-disks.md) | What if a worker's disk hangs? | Workers time their disk calls, and the leader holds an outlier down. | A frame goes on after 11 s, where it had stalled until the disk came back |
+| [invariants-of-the-leader](invariants-of-the-leader.md) | How are the leader's sums and indexes checked? | One walk over all its state, which the simulator makes between callbacks. | 3 of 4 planted bugs were missed without it |
 | [job-numbers](job-numbers.md) | How does a restored farm avoid giving a number twice? | Each leader draws random runs of nine-digit numbers. | One chance in 900,000 for each run |
 | [joining-and-draining](joining-and-draining.md) † | How do workers join and leave? | A newcomer takes runs of regions from the others. A drain reuses the ordinary repairs. | Stopping a drained worker retried no path |
 | [last-copies](last-copies.md) | How soon is a lost copy made again? | At once, and the repair is undone if the worker returns. | 1.5 s, down from 10 |
@@ -151,11 +152,13 @@ the commits that it cites.
 
 | Entry | Question | Answer | Key number |
 |---|---|---|---|
+| [after-the-last-tile](after-the-last-tile.md) | Why does a denoised frame's client wait 6 s after the last tile? | Not known. Its requests no longer wait for etcd, and a stall of small farms is gone, but 400 real workers gained little. | The file still comes 4.9 to 6.7 s after the last tile |
 | [area-beams](area-beams.md) | How are cones, profiles and images on area lights sampled? | By the shape or by the beam, whichever looks smaller. | A deviation of under 0.4 of the mean, down from 2.6 |
 | [camera-keys](camera-keys.md) | How does a camera follow its course within the shutter? | By keys where a straight line is furthest from it. | 31 keys at most |
 | [closest-sample](closest-sample.md) | How does a depth come from one sample, and stay exact on a farm? | Each pixel keeps the least of its hits, in an order that takes in every stored value. | 0.4% more instructions |
 | [cost-of-a-path](cost-of-a-path.md) | What is left when the profile of shading is flat? | Waits for memory, copies of records, and work done a lane at a time. | All but casting takes 0.65 to 0.74 of the time |
 | [cube-maps](cube-maps.md) | How does a sky in a cube's layout reach the renderer? | The importer resamples it by latitude and longitude. | a sun of one texel keeps its power within 5% |
+| [deep-images](deep-images.md) | How is a deep image exact on a farm, and bounded in size? | Each pixel counts its first hits in bins of depth, at the finest level that leaves 32 or fewer. | about 1 microsecond a path in smoke |
 | [denoised-layers](denoised-layers.md) | How do denoised light groups and expressions still add up, and how is a light's halo removed? | Each is denoised alone, and the denoised beauty is then shared out to fit them; pixels near a light are denoised again without it. | The error round a bright lamp falls from 150 to 3 |
 | [denoising-on-the-farm](denoising-on-the-farm.md) | Who denoises a farm's image? | The workers, in blocks that the client deals and fades together, and that the workers keep. | A frame of 60 channels takes 14 CPU s, down from 45, and a second fetch none |
 | [depth-by-kind](depth-by-kind.md) | How can a path have hundreds of vertices without paying credit for them? | They spend 65,536ths of its last credit. | A path starts with 18 credits, and not 594 |
@@ -172,9 +175,11 @@ the commits that it cites.
 | [material-extras](material-extras.md) | How are sheen, anisotropy and a second UV set added at no cost to other scenes? | In arrays that only an extended region stores. | 0.2% more instructions at most, and the same bytes |
 | [material-table](material-table.md) | How does a parameter reach textures, overrides and the schema? | From one row of one table. | It had been named in 12 to 18 files |
 | [material](material.md) | How is a layered material evaluated? | In closed form, with no random walk. | Within 4% of a walk for a smooth coat |
+| [matte-and-primvar-layers](matte-and-primvar-layers.md) | Where do a hit's asset, instance and primvars come from, in a scene that keeps only what its materials read? | From tables of labels in the index, and from the material's program, each baked only on request. | 9 of 30 random stages change bits when primvars are baked |
 | [nested-glass](nested-glass.md) | How does glass within glass refract, on any worker? | A ray carries each solid's index and priority, and an outranked surface is a clear pane. | 0.2 to 1.3% more instructions in other scenes |
 | [object-visibility](object-visibility.md) | How does an object cast no shadows, with no bias? | A path forks where it meets one. | - |
 | [ordinary-paths](ordinary-paths.md) | What makes a path cheaper among textured triangles and many lights, where the profile is flat? | Little: fewer waits for memory: for the wave's own records, and for the TLB. | 1.02 to 1.07 times as fast in those views on a quiet machine, with the same pixels; over fifteen scenes, 1.12 times 0.2.0 |
+| [shadow-catcher](shadow-catcher.md) | How does one frame give the factor on a plate? | A camera ray that ends on a catcher is cast twice more, once among the catchers alone. | 0.1% more instructions in a frame that has none |
 | [shadow-terminator](shadow-terminator.md) | How is a coarse mesh's shadow edge smoothed? | Only a shadow ray that the flat triangle would refuse is lifted. | 0.4% more instructions |
 | [subsurface](subsurface.md) | How does a walk under skin cross regions, overlaps and open edges? | Each step is a ray, guided by its weight and height alone. | A given noise in 0.4 of Cycles' time |
 | [textures](textures.md) | How are textures stored and filtered? | In pages of 32 x 32 texels, at a level that the ray chooses. | One sample a pixel reads 2 to 13% of the harbor's textures |
@@ -191,6 +196,7 @@ the commits that it cites.
 | [baking-on-the-farm](baking-on-the-farm.md) | How do the workers bake a client's file? | The client deals triangles into cells, and sends only the cells that changed. | A 1% edit sends 3 to 9% of the first push, in the median |
 | [coated-colours](coated-colours.md) | Why was coated orange redder than pbrt's? | pbrt is spectral, so the importer fits a spectrum. | Luminance 1.004 of pbrt's, down from 1.040 |
 | [curves](curves.md) | How are hairs stored and hit? | As straight segments with a hit in closed form, under boxes that turn and move with them. | 352 bytes a moving hair; equal noise in 0.34 to 0.39 of Cycles' time |
+| [details-left-out-of-the-manual](details-left-out-of-the-manual.md) | Which rules of the importers and the web page does a user not need? | Inner thresholds, and corner cases that a message explains. They are kept here. | None: it is a record |
 | [gltf-look](gltf-look.md) | How does a glTF file look right at once? | It gets default lights, and its units pass unchanged. | Within 0.001 of Cycles' mean on one sample scene |
 | [gltf-reader](gltf-reader.md) | Why not tinygltf? | It holds whole buffers, and Ferry reads them by range. | A peak of 29 MB, against 826 |
 | [light-filters](light-filters.md) | How do barn doors and blockers stay unbiased? | They multiply radiance, for samples and hits alike, and change no density. | Within 0.5% of closed forms |
@@ -212,6 +218,7 @@ the commits that it cites.
 | [stage-effort](stage-effort.md) | What do a stage's depths for each lobe, and its samples, mean to a renderer with one limit and one count? | The least numbers that give every path and as many rays as the stage asks for. | Five glass cubes showed 0.13 of the sky, and should show 0.95 |
 | [stage-units](stage-units.md) | How is a stage divided, so that an edit need not read all of it? | Into payloads and runs of siblings, each with its findings and a key. | A light's edit changes 1 key of 703 |
 | [streaming-bake](streaming-bake.md) | How is a scene larger than memory baked? | Cells are divided on disk, and each task waits for its memory. | 40 M triangles in 82 MB |
+| [studio-assets](studio-assets.md) | Which of a closed renderer's nodes can be read safely? | Those whose formula a stored picture or a public measurement settles; the rest stay refused. | Karma's hair within 2.7% |
 | [studio-usd](studio-usd.md) | How do a studio's resolver and file formats load, and what then keeps a memo true? | The translator runs in the studio's Python, and every name is resolved again at each push. | 10 kinds of name are each republished in a test |
 | [switches-and-idle-controls](switches-and-idle-controls.md) | When is a control only a measure of effort, or without effect? | That depends on its value and on what the whole stage has, and `--allow` takes its name. | - |
 | [tessellation](tessellation.md) | How fine are subdivision surfaces and displacement? | As their own curvature needs, one face at a time, with no camera. | 38 M triangles in 67 MB |
@@ -281,13 +288,17 @@ the commits that it cites.
 | [harbor](harbor.md) † | What scene do the benchmarks use? | A generated city whose parts all have the same budget. | From 10 MB to 1.5 TB |
 | [production-harbor](production-harbor.md) | How do workers of 48 MB make a groom or a grid of gigabytes? | As series of small parts, of which only those that move name the frame. | 100 M hairs and 10^10 voxels |
 | [real-machines](real-machines.md) † | Does it scale from 16 machines to 64? | Warm frames do, and first frames fall short. | 3.4 to 5.3 times as fast when warm |
+| [slower-than-the-release](slower-than-the-release.md) | Why are a tinted `market` and `textures` on tight workers slower than in 0.2.0? | Thieves take pieces whose hits another worker has kept. The cause in `textures` was not found. | 85% of the rays are reused, against 88% |
 | [speed-by-turns](speed-by-turns.md) | What did the new seams cost, and the farm's fixes gain? | A local farm is faster than the release, and one process a little slower. | 12 to 33% less time; 2% more |
 | [speed-by-version](speed-by-version.md) | How fast was each build on real machines? | It gained until the correctness fixes, which lost it all again. | 24.7 s, then 12, then about 30 |
 | [speed](speed.md) † | How does a farm of 32 compare with one process? | It comes close once its replicas are warm. | 1.16 to 1.33 times as long |
 | [testing-passes-files-and-hosts](testing-passes-files-and-hosts.md) | Do passes, the new EXR files, kept denoising, hosts, held jobs and trunks keep their promises in the hands of someone who did not write them? | Under faults, yes. Directed tests found six kinds of wrong answer, which are mended, and one push was too slow. | A room that is lit under a door had 46% of its light with the light cache |
 | [testing-sequences-caches-and-edits](testing-sequences-caches-and-edits.md) † | Do written sequences, light caches, memos and the roll call keep their promises in the hands of someone who did not write them? | Yes, but for one stale scene, which is mended, and a faint leak of the cache. | 2 stale scenes in 302 pushes after blind edits before the fix, and none in 242 after it |
+| [the-main-job-by-turns](the-main-job-by-turns.md) | How does the main job on a local farm compare with 4df0c07 and 0.2.0? | It is much faster than the first version, and about as fast as 0.2.0. | New lights take 10.41, 1.59 and 1.55 s |
+| [the-studio-after-the-speed-work](the-studio-after-the-speed-work.md) | Does 1.5 TB on 400 workers meet the studio's target, and what does losing a quarter of a farm with a store cost? | Plain frames miss the target by 1.5 to 4 times, a cached `market` meets it, and lost machines cost little. | 12.7 to 14.5 s for a new seed, and 8 s more with a quarter of a farm destroyed |
 | [the-studios-size](the-studios-size.md) | How long does a frame of 1.5 TB take? | What remains of the second run. | 6 to 7 s with new lights |
-| [verdicts](verdicts.md) | Which promises held when they were last checked? | Each has a verdict, or "not judged". | - |
+| [verdicts-before-the-passes](verdicts-before-the-passes.md) | Which of the first 167 promises held at bdf2524a? | Each has a verdict, or "not judged". | - |
+| [verdicts](verdicts.md) | Which promises held when they were last checked? | No recorded run found Ferry at fault, and most promises rest on tests alone. The broken one is a figure of speed that the manual no longer states. | 94 held, 113 have only tests, 5 known, 1 broken |
 | [where-the-time-goes](where-the-time-goes.md) | How far is the main job from the hardware's limit, and why? | A warm frame takes 1.6 times its rendering, and a cold or closed one 2.6, because copies fill the ports. | 10.0 to 11.7 s for a new seed, against a limit of 7 |
 | [wide-beside-the-release](wide-beside-the-release.md) | What do early copies, work sized in seconds, the light cache and the faster caster gain together on a real network? | A plain frame is no sooner. Its first picture is, and so is a frame with a light cache. | A new seed takes 18.4 to 20.4 s against 17.7 to 20.7, and a cached `market` 12 to 13 s against 78 |
 | [wide-runs](wide-runs.md) | How fast is the main job on 400 workers, beside 50a9a74? | Every run on real machines is listed. | – |

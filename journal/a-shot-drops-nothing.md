@@ -20,7 +20,7 @@ An importer keeps a stage's visibility rules in its shot's `objects`, and its ti
 | A text with six of the keys, through the API | All else of the scene, though the commands kept that | Only a text with all nineteen keys that Ferry writes is whole |
 | The camera's `position` or `look_at` | The level horizon | See [the up axis](up-axis.md) |
 | `lights` as a list | The scene's lights | As before: a new rig is what the list is for, and `lights` by name keeps them |
-| `blockers` in a change to a light | The stage's filters on that light | As before: a blocker has no name, and `ferry live` has saved whole lists, which would be doubled |
+| `blockers` in a change to a light | The stage's filters on that light | As before: a blocker has no name, and `ferry live` has saved whole lists, which would be doubled. It [warns](bugs/shots-blockers-drop-the-stages.md) if it drops any |
 
 ## The options
 

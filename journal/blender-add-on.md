@@ -23,7 +23,7 @@ Each output of each shader node of Blender 4.5.0 was exported alone, with its in
 
 So the log could not serve, and neither could a list of types alone. The add-on lists the types that are kept, and the outputs and choices of those that are not.
 Checker, Gradient and Wave were like Cycles on uv, but are refused, since the exporter gives them uv where Cycles has generated coordinates. Vector Rotate differed about X and Y, so only Z is let through.
-The BSDFs, Bump and Normal Map were judged only by their MaterialX. Settings other than a node's main choice, such as a normal map's space or an image's extension, were not tried.
+Settings other than a node's main choice [were rendered later](bugs/blender-add-on-drops-secondary-settings.md), with the BSDFs, Bump and Normal Map.
 
 ## Wrong guesses
 

@@ -3,7 +3,7 @@
 **Topic:** Shading and lights. **Question:** Who denoises a farm's image? **Answer:** The workers, in blocks that the client deals and fades together, and that the workers keep. **Key number:** A frame of 60 channels takes 14 CPU s, down from 45, and a second fetch none
 
 **Decision.** As a job's last tiles are traced, its client deals blocks of the image to the workers, which denoise them with 64 pixels of overlap, each in a process of its own, and keep the results.
-**Date:** 2027-01-08, and 2027-01-10 for [the pieces](#pieces-in-place-of-whole-tiles). **Status:** in use. The sections before that one describe the first design.
+**Date:** 2027-01-08, and 2027-01-10 for [the pieces](#pieces-in-place-of-whole-tiles). **Status:** in use. The sections before that one describe the first design. [after-the-last-tile.md](after-the-last-tile.md) has what the pieces took on real machines.
 
 **The problem.** At 4K, 64 denoised samples beat 256 plain ones, but the three filters take 11 µs a pixel on an Intel Emerald Rapids core, and more on a busy one. That is 90 core-seconds or more on one client.
 

@@ -2,7 +2,7 @@
 
 **Topic:** Measurements. **Question:** Is a first frame on tight workers 1.4 times as fast as in 0.2.0, and has a relight of `market` become slower? **Answer:** No, and a tinted relight has. **Key number:** First frames are 0.93 to 1.24 times as fast; tinted lights take 9% longer
 
-**Finding.** The aim of 1.4 is missed in all eight scenes, and both frames of `textures` are slower. So is a relight of `market` that only tints its lights. No cause was sought.
+**Finding.** The aim of 1.4 is missed in all eight scenes, and both frames of `textures` are slower. So is a relight of `market` that only tints its lights. [A later entry](slower-than-the-release.md) seeks the causes.
 **Date:** 2027-01-10. Nothing here ran on more than one machine.
 
 An AMD EPYC of 32 cores that ran nothing else took 98a71f27 (0.2.0) and 989523ca by turns, three times each. Every run is listed, in order. A speed is the old median over the new one.

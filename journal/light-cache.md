@@ -86,7 +86,39 @@ These were considered and not built. A short ray from each cut to the middle of 
 but a patch that shows both rooms then mixes them as before.
 
 A path that goes on from a barred or missing cell still gains a bounce at its next cut. Tracing such paths to their ends took `market`'s mean from +0.2% to 0.0%, and its worst patch from 2.1% to 1.3%.
-But it cost 8% more rays and 8% more variance, and a ray's record would depend on the table. It was not kept.
+But it cost 8% more rays and 8% more variance, and a ray's record would depend on the table. It was not kept at first, and [now is](#where-a-cells-paths-came-from).
+
+### Where a cell's paths came from
+
+The bound on the neighbours' light [still leaked](bugs/light-cache-leaks-faintly-behind-a-pleated-wall.md). It is replaced by one on a cell's *surroundings*: the mean light of the pixels beside those of its paths.
+That made a second fault plain: a path that goes on [gains a bounce](bugs/light-cache-gives-a-path-a-further-bounce.md). Each row below adds one change to the row above.
+The door is the excess in the room that is lit through a gap of 2 cm, over 30 seeds, to within 2%, though all rows share their noise. The others are from the command of [the result](#the-result), with `--counts 16 28 48`, in CPU time on a busy machine.
+Timings of one build differed by up to a tenth.
+
+| Rule | Leaks, of 7 rooms | Door | Kitchen at 16: worst patch, times sooner | `market` at 28: the same | `tavern` at 48: the same |
+|---|---|---|---|---|---|
+| The neighbours' light | 3 | +2.6% | 9.7%, 7.4 | 3.6%, 6.9 | 8.1%, 2.0 |
+| The surroundings | 0 | +6.2% | 4.9%, 7.0 | 3.6%, 7.1 | 6.9%, 1.9 |
+| A path that the bound turns away is traced to its end | 0 | -0.8% | 4.9%, 7.0 | 3.6%, 7.0 | |
+| So is one whose cell is barred | 0 | -1.0% | | 3.7%, 6.9 | |
+| **So is one that has no cell** | 0 | -1.0% | 5.9%, 6.6 to 7.3 | 2.6%, 6.3 to 6.8 | 6.9%, 1.8 |
+
+The kitchen's limit is 5.7% here, since a plain frame is that far off, so its nook is at the noise in the last four rows. `tavern` did not follow the last change, so its patch has another cause, which is probably the training's noise.
+The last row was chosen because it leaves no path with a wrong count of bounces, though the third is faster. These compare the first row with the last on patches that no rule was chosen by, with
+`--resolution 1920x1080 --draw 11 --side 32 --patches 32 --reference 192 --counts 16 20 24 28 32 40 48`.
+
+| Case | Rays a path | Before: clean at, times sooner | After |
+|---|---|---|---|
+| The atrium | 3.0 to 3.0 | 20, 5.3 | 20, 5.2 |
+| The hall | 2.9 to 3.1 | Never: a patch is 3.2% off | 24, 6.5 |
+| `street` | 3.3 to 3.4 | Never: a patch is 3.5% off | 28, 3.2 |
+| The flat | 2.9 to 3.1 | 28, 3.8 | 40, 2.5 |
+| `market` | 3.3 to 3.6 | 32, 6.0 | 40, 4.5 |
+
+With `deep`, a path of `fur` casts 8% more rays, and one of `cloud` 1% more.
+
+A bound of 8 or 4 in place of 16 took the worst dim room from 1.4% to 0.8% or 1.3%, for up to 6% or 17% more rays there. Surroundings from a path's whole patch were considered and not built:
+a patch that shows both rooms would mark about half of the dark room's cells.
 
 ### Wider cells for longer rays
 
@@ -132,6 +164,8 @@ Cutting later, at the seventh fibre or the 21st collision, cost 1.4 to 1.6 times
 
 ## The result
 
+These figures are from before [the last two changes](#where-a-cells-paths-came-from).
+
 **Of the aims above no loss, only `cloud`'s is met.** These are at 4K, on a busy machine, with a harbor of 300 MB and patches that no rule was tuned to. They are from commit 34b67817, before the last change to the bound:
 
     bench/time_to_clean.py CASE --draw 7 --side 32 --reference 256
@@ -158,7 +192,7 @@ At that commit the kitchen, on the busy machine, was clean at the same counts, a
 
 **Why.** The limit on a patch's mean decides the kitchen. A dark nook is lit by the few cells about it, and those have some thousands of paths, which is under half a sample for each of its pixels. Their light has a long tail.
 So the nook is 5 to 11% off however many samples the frame has, and no row of the trials above mends that. One dark patch of `tavern`'s ceiling was 24% and 7% too bright with two seeds.
-The same limit decides `market` and `street`. But for it, `market` is clean at 28 samples, and a gain of 8 would need 24. A cached path also costs 0.3 of a plain one there, and 0.55 in the kitchen, since it keeps the camera's ray, the film and the first shading.
+The same limit decided `market` and `street`, where the cause was a gained bounce. But for it, `market` is clean at 28 samples, and a gain of 8 would need 24. A cached path also costs 0.3 of a plain one there, and 0.55 in the kitchen, since it keeps the camera's ray, the film and the first shading.
 
 **Beside Cycles 4.5,** with its light tree off, in the kitchen at 512 x 288. The variance is that of displayed levels between two seeds, so it has the training's noise but not the cache's bias. Times are CPU seconds on a busy machine, less loading.
 

@@ -28,6 +28,8 @@ No picture was compared with RenderMan's, Arnold's or Karma's. The meanings are 
 - That a rod's `width` is half its side, while a barn's is whole, and that scales leave the edge alone: Gaffer's drawings of those filters. The size and the edges of Arnold's blocker are from there too.
 - Houdini's doors: SideFX's manual. Arnold's: how arnold-usd converts Houdini's, and a Maya rig that draws them.
 
+Arnold's decay and gobo are in [studio-assets.md](studio-assets.md).
+
 Karma's filter prims, and the plane and the cylinder of Arnold's blocker, stay refused, since no definition was found that settles them.
 
 ## Wrong guesses

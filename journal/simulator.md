@@ -125,6 +125,16 @@ At 02117e51, 200 more seeds of `--restores` from 452000001 passed, and at f0544f
 - **454000034** says that a sound farm makes no backup. The simulated operator draws a patience of 8 s to 2 min, and gave up after about 9 s. The backup had waited 5 s for an abandoned one to be given up, and 4 s for a slow store to delete
   that. With more patience it is made 4 s later, and the seed passes. The real command waits for 30 s, so the fault seems to be the check's. The check is unchanged. Later changes have moved the seed, which now passes.
 
+## Two seeds that fail by the simulated users' fault
+
+Both fail at c65d4a47. Each cause was confirmed by a trial change to the simulated user, which was not kept.
+
+- **`--restores --seed 183`** says that a sound farm makes no backup, as 454000034 did. The operator gave up after 9.4 s, of which the farm spent 5.5 s in giving up an abandoned backup, and 2 s in deleting it from a slow store.
+  With 20 s more for that one request, the backup is made after 14.3 s, and the seed passes. The real command waits for 30 s. The backup in peace should have that patience, and not one drawn from 8 s to 2 min.
+- **`--sequences --seed 7710065`** leaves an artist without a place in a queue of one. Both copies of the sequence's scene were lost when the farm had 3 of its 11 frames, and the paused frame keeps the place.
+  The lighter is told that no worker has the scene's index, and repeats its submit for ever, since it pushes a lost scene only once it has sent every frame. With a lighter that pushes again, the seed passes.
+  On a real farm, the status asked for a push, and the command waited and named the missing blob. Repeated with its key, the command pushed the scene and sent all its 30,000 frames.
+
 ## An audit of the tests that were changed
 
 Some tests were changed after they failed. Someone who wrote neither them nor the roles judged each.

@@ -16,7 +16,7 @@ The new promises are rows P188 to P199 of [the list](../tools/history/promises.m
 | [A mesh light that is kept out of volumes lit the fog](bugs/fog-ignores-a-mesh-lights-controls.md) | P138 | Other inputs for an earlier fix | Fixed |
 | [A push counted one refusal too few](bugs/borrowed-material-loses-its-refusal.md) | P183 | Blind edits | Fixed |
 | [A damaged tile did not have the blobs verified](bugs/damaged-tile-leaves-blobs-unread.md) | P18, P52 | The record of seed 10101 | Fixed |
-| [A standby that is cut off from the workers delays every fetch](bugs/cut-standby-delays-every-fetch.md) | | The last tester's slow sweep. 98a71f27 has it too | Fixed, but for `verify` |
+| [A standby that is cut off from the workers delays every fetch](bugs/cut-standby-delays-every-fetch.md) | | The last tester's slow sweep. 98a71f27 has it too | Fixed |
 
 The 27 reproductions of the bugs of 98a71f27 all held at 386401b2. Ten fixes that only their authors had tried were tried with other inputs, and [each bug's file](bugs/README.md) has the attempt. [The changed tests](weakened-checks.md) were read too.
 

@@ -22,6 +22,9 @@ in the order of the waves and read in the same order, so nothing is sorted but o
 **Why it is exact.** Each ray is still tested against the new lights, and one that meets any is cast and shaded as usual. A vertex that glows, or has an emitter lying on it, is never a step. Five things that lights do
 change every path: the grid, links, lobe factors, lights without shadows, and which baked emitters are dark. A hash of them marks each chunk, and other chunks are dropped.
 
+That hash was first a list by hand, beside another in the view's key, and a new key within a light's source, an emitter or a group was in neither. Now one table (`relit_keys.h`) names each key that the view
+leaves out, with its term. The view's key walks the shot's own list, so a key that has no row makes a new view.
+
 **Hits stay,** because a byte of them saves three times as much: 2.4 µs for 75 bytes, against 3.4 µs for 380. So trails get only what a whole view of hits would leave.
 At first they kept what they had when other artists came, and a full table then had no room for hits. Now those beyond their limit give way.
 

@@ -1,213 +1,311 @@
-# A verdict for each promise, at bdf2524a
+# A verdict for each promise, at 43927790
 
-**Topic:** Measurements. **Question:** Which promises held when they were last checked? **Answer:** Each has a verdict, or "not judged". **Key number:** -
+**Topic:** Measurements. **Question:** Which promises held when they were last checked? **Answer:** No recorded run found Ferry at fault, and most promises rest on tests alone. The broken one is a figure of speed that the manual no longer states. **Key number:** 94 held, 113 have only tests, 5 known, 1 broken
 
-154 held, 0 broken, 8 known, 5 not judged. *Held* means that the checks named passed, and most cover only a part of their promise: one about pictures may rest on a single closed form. *Known* means that a bug is open.
-An independent tester of the core judged [the promises](../tools/history/promises.md), with scripts that are not in this repository. Every verdict is from this commit. Small changes to the vote on the time, drains and backups came after it. [The earlier verdicts](earlier-verdicts.md) are of builds up to d44ac740.
+A tester who wrote none of Ferry's code recorded clients with [the history checker](../tools/history/README.md), and judged [the promises](../tools/history/promises.md).
+[The verdicts before these](verdicts-before-the-passes.md) are of bdf2524a, and [the earliest](earlier-verdicts.md) of builds up to d44ac740.
 
-| Record | Farm | Faults | Commands | Jobs |
+## The runs
+
+All ran on one machine of 32 cores, at a load of 40 to 100, so none timed anything. No seed was run twice.
+
+| Build | Seed | Load and faults | Faults | Commands | Jobs | Images | Deep images | Broken |
+|-|-|-|-|-|-|-|-|-|
+| 43927790 | 12001 | Secrets, volumes, clocks, drains, gateways, readers, Python and `live`; a blackout, cuts, bad disks, etcd's amnesia and an outage | 13 | 4,589 | 321 | 1,863 | 0 | nothing |
+| 43927790 | 12002 | A folder store, `comps` and `outputs`; the store down and lying, outputs away, all workers lost twice, and a restore | 13 | 3,466 | 256 | 1,069 | 158 | nothing |
+| 43927790 | 12003 | No store, the last check's load | 8 | 2,071 | 191 | 806 | 48 | nothing |
+| 43927790 | 12004 | S3, the last check's load | 8 | 2,375 | 203 | 730 | 85 | nothing |
+| 43927790 | 12005 | A load like that of seed 11007, with `comps`; a blackout, notices, lost answers and etcd's amnesia | 8 | 2,510 | 217 | 809 | 63 | Three rules, by the checker's mistake |
+| 43927790 | 12006 | Caps of 512 MB, `comps`, `outputs`, denoising, stages and the menagerie; kills, rotting disks and restarts of all | 15 | 3,025 | 330 | 927 | 144 | nothing |
+| 43927790 | 12007 | No store, the last check's load | 9 | 2,408 | 193 | 912 | 69 | nothing |
+| 43927790 | 12008 | S3, the last check's load | 8 | 3,164 | 218 | 955 | 131 | nothing |
+| 43927790 | 12009 | Three copies, `comps` and the production; a hung disk, a drain, two lost disks and an election | 4 | 2,357 | 223 | 748 | 142 | nothing |
+| c65d4a47 | 12011 | No store, the last check's load | 10 | 2,983 | 256 | 1,133 | 86 | nothing |
+| c65d4a47 | 12012 | S3, the last check's load | 10 | 3,453 | 213 | 1,183 | 134 | nothing |
+| 841e6c71 | 12013 | No store, the last check's load | 9 | 3,259 | 270 | 1,305 | 77 | nothing |
+| 841e6c71 | 12014 | S3, the last check's load | 9 | 3,074 | 215 | 998 | 132 | nothing |
+
+841e6c71 is the last commit that changes the product. The runs of 43927790 had 54 written sequences, whose deep files were read and judged 328 times. The last check is these two trials side by side, with new seeds, and takes four and a half minutes:
+
+    python3 tools/history/trial.py --ferry build/ferry --out plain --seed 12007 --seconds 120 --artists 2 \
+        --secure --volumes --domains 3 --names --gateways --clients comps outputs caches readers python live \
+        --faults kill,pause,empty-disk,old-disk,corrupt-disk,cut-off,one-way,power-loss,blackout,etcd-empty-disk,reclaim,outage-until-return
+    python3 tools/history/trial.py --ferry build/ferry --out stored --seed 12008 --seconds 120 --artists 2 \
+        --store s3 --workers 4 --clients comps outputs relights \
+        --faults kill,pause,cut-off,empty-disk,reclaim,lose-all,lose-all-and-leader,store-down,store-slow,backup
+
+Seed 12004 happened to write no deep file, so from seed 12007 on the first sequence of each folder is deep.
+
+### The checker's mistake in seed 12005
+
+The checker reported that a job had expired 0.2 s after its submit, which broke `jobs_survive`, `jobs_complete` and `commands_end_cleanly`. But that submit was a repeat.
+The first one, 29 s earlier, had waited for its image, and so had named the job only in a note. The leader's log has the job done 0.8 s after that, and the farm kept images for 20 s.
+The checker now dates a job from the first submit that named that very job. The same record was judged again, and keeps every rule.
+
+### Slow pushes
+
+[Seed 11007](testing-passes-files-and-hosts.md) once had a push of over 150 s. None took that long here, but three came near enough to be read.
+
+| Seed | Command | Time | Where the time went |
+|-|-|-|-|
+| 12005 | `generate` | 141 s, then exit 75 | It spanned seven faults, and etcd was away for its last 30 s. Between the faults it said again and again that a worker's frames left no room for a task of 48 MB |
+| 12003 | A reader's push | 86 s | 15 s until a silent reader's files were taken over, and 64 s for the second copy. A blackout took 31 s of those, and the rest was not traced |
+| 12001 | A reader's push | 79 s | 17 s without etcd, 15 s for a silent reader, and 23 s for the second copy, mostly while two of five workers were down |
+
+Bake tasks wait for memory behind frames on the trials' workers of 128 MB, and a command's patience starts again whenever it makes progress. On workers of 512 MB, in seed 12006, the slowest of 71 pushes and bakes took 17 s among 15 faults.
+In seed 11007 the farm was baking too, so that is its likely cause. It is not proved, because that record is gone.
+
+## The manual
+
+The rewritten promises.md, security.md, store.md, operations.md, sequences.md and the changelog's upgrade steps were read beside their text at 0452dc73. These had been dropped or narrowed, and are back:
+
+| Page | What was restored |
+|-|-|
+| promises.md | A job that lacks its sky resumes as one that lacks a region does. Only a large shot ever gives up its room in etcd |
+| security.md | Other users cannot change a secure node's files either. An artist removes no name but their own, and an operator's token shortens none |
+| store.md | Which coordinator can move a store back |
+| sequences.md | A written file has the attributes of `ferry render`, besides its pixels |
+| operations.md | Images expire when any limit is half full, and not only the disks. Also the enforced cap, an etcd member's pid, logging in again, and three bounds on memory and history |
+| The changelog | What going back from 0.2.0 and from d44ac740 keeps, that data opens as it is in 0.2.0, and two smaller notes |
+
+## Probes of eight promises
+
+No run or test covered these eight. Another tester who wrote none of Ferry's code probed six on local farms of c65d4a47, at a load of about 60, with scripts that are not in this repository. The other two need real machines, and were judged from earlier measurements.
+
+| Promise | What was done | What happened |
+|-|-|-|
+| P42 | 300 frames of 32 x 18 x 1 were submitted in turn to four idle workers | The median took 0.10 s and the slowest 0.36 s. Every tenth was compared with `ferry render`, and was exact |
+| P85 | Two workers were given 1,024 scenes, which is the limit, and 3,964 tiny jobs. 4K frames were then queued until the farm had no room for their tiles, which was at 47 | The leader peaked at 126 MB and an etcd member at 164 MB. etcd's database had 19 MB of its 2 GB. `library-memory`, the queue's 256 places and the limit on workers were not reached. [An earlier run](earlier-verdicts.md) with a full library took the leader to 887 MB |
+| P86 | A baked scene was edited so that its sky named a file of the user's. `render` and `submit` were run on it under strace, as a folder and as a farm's scene | Each exited 2 and named the file. No system call touched that file, nor did one in `push` or `info`, which accept the scene. The API refused a job whose shot named it. The user's own `--shot` file did have it read, as it should |
+| P95 | Workers were killed on three farms, which were then listed every 3 s | One of six, whose copies had been repaired, was forgotten after 601 s. Three of six that had the last copies of 34 regions were still known after 630 s, when the probe ended. Of three of five on an empty farm, two were forgotten after 601 s, and the third stayed, so three were known |
+| P97 | The blobs on the disks of 32 workers were counted, after a push and a frame | 1,581 blobs had two copies, and the other 18 were on 24 workers or more. Of the 496 pairs of workers, 128 shared any of the former, and they were exactly the pairs within four places on one ring. Tiles were not counted. Six workers that stood at least five places apart were then destroyed together. The finished image was unchanged, and a new frame was exact |
+| P156 | `submit` and `render` were given three bad output names, and an unknown config, display, view and space. Three black frames and a lit one were submitted | Each name was refused, and the farm got no job. A missing folder exits 1, and the rest exit 2. A camera that faced away, a light behind the surface and a dim light each got their own warning, and the lit frame got none |
+| P49 | Read from [the studio's run](the-studio-after-the-speed-work.md) of f6c032c6, [400 workers](after-the-last-tile.md#on-400-workers) of eeba8f38, and [1,000 workers](speed-by-version.md#a-thousand-small-workers) of f5adb48 | With 1.5 TB and 256 samples, the slowest verified kind of frame took 91 s, and `regatta`, which was not verified, 156 s. 100 GB rendered on 400 capped workers, and 20 GB on 1,000. The run on 1,000 is of a much earlier build |
+| P129 | Read from [the same run on 400 workers](after-the-last-tile.md#on-400-workers) | New lights took 12.1 to 14.4 s, outdoor views 18.9 to 23.0 s, and the interior 78.4 s. The promise says 11 to 12, 18 to 21 and 67 to 73. [Other machines](the-studio-after-the-speed-work.md#a-quarter-of-the-machines-lost-with-a-store) relit in 11.0 and 12.0 s, so the machines may be the cause |
+
+## The verdicts
+
+| Verdict | Means |
+|-|-|
+| held | A rule of the checker judged the promise in the runs that are named, where 7 stands for seed 12007, or else a probe or a measurement did. Most rules cover only a part of their promise |
+| tests only | No run here judged it. The tests that are named cover a part of it. They were chosen by their names and subjects, and it is CI that runs them |
+| known | A bug is open, though the runs that are named kept the rule |
+| broken | The latest evidence contradicts the promise as it is worded |
+
+A name such as `deep` is the file `test_deep.py` in tests/system. One with a dot is a suite of unit tests. The simulator has no deep image, shadow catcher or layer of primvars.
+
+| Promise | Verdict | Runs | Tests | Note |
 |-|-|-|-|-|
-| T1 | tools/history, seed 9201: 3 domains, volumes, clocks, `live`, Python and sequences; power losses, late requests, a corrupt disk and etcd's amnesia | 10 | 2,161 | 249 |
-| T2 | seed 9202: a folder store with each of its faults, secrets, small limits, drains, a move and a restore | 10 | 2,779 | 226 |
-| T3 | seed 9203: 3 copies, gateways and readers; lost, hung and full disks, notices and a split | 10 | 6,921 | 535 |
-| R | Another load and checker, seed 9205: S3, secrets and a restore | | | |
-
-The other evidence is a directed probe, or by its name an earlier bug's script. R's checker now lets a superseded try stay `running` if it has all its samples and waits for the store, as the manual says.
-
-Three probes failed at first on this commit, under a load of about 130, and passed unchanged when they were repeated. The table has the repeats.
-
-| Probe | What failed | The likely reason, which is not proved |
-|-|-|-|
-| P48, with a store | The disks fell to 23 MB, and not to within 6 of the 15 that they began with | Those 15 were measured before the scene of 10 MB had its second copy |
-| P102, frozen workers in an outage | Five frames had not ended after 250 s. The repeat took 31 s | The load. No job rested for the store, but two made way for others for 9 s |
-| P104 and P108, a half-done move | Some objects that had been cut short were deleted. Four repeats deleted none | The five that were logged were of a push that had been refused, which nothing needs |
-
-The same tester's first pass, on 02117e51, found three bugs that have been fixed: [tiles before regions in a handover](bugs/tiles-take-the-room-of-regions.md), [a needless rest](bugs/rest-outlasts-the-pages-return.md) and
-[counts past the order](bugs/damaged-counts-pass-the-order.md). Twenty random runs on cramped farms, before this commit, lost nothing. In one a disk of 60 MB came to be `cannot_write`, which is against P46 and was not traced.
-In a run on eca2c5e5, T2 and three probes failed together. The etcd members of T2's new farm all ended in one instant with nothing in their logs, and the probes lost their farms at about that time, as if etcd had been killed from outside. All four then passed.
-
-| Promise | Verdict | Evidence |
-|-|-|-|
-| P1 | held | T1, T2, T3, R |
-| P2 | known | [An open bug](bugs/stops-outrun-long-paths.md). These held: T1, T2, T3, R |
-| P3 | held | T1, T2, T3 |
-| P4 | held | T1, T2, T3, R |
-| P5 | held | T1, R |
-| P6 | held | T1 |
-| P7 | held | T1, T2, T3, R |
-| P8 | held | R; an answer within 6 s of the leader's death |
-| P9 | held | T1, T2, T3 |
-| P10 | held | T3; an old and an empty member wait for the third |
-| P11 | held | T1 |
-| P12 | held | T1, T2, T3, R |
-| P13 | held | T1, T2, T3, R |
-| P14 | held | T1, T2, T3, R |
-| P15 | held | T1, T2, T3, R; 24 frames on small disks, fetched and refined while they are evicted |
-| P16 | held | T1, T2, T3, R; edits that keep a file's size and time are seen |
-| P17 | held | R; other threads and memory; one compiler |
-| P18 | held | T1 |
-| P19 | held | an old worker stays out, and an old image is not refined |
-| P20 | held | T1; frames equal `--time`, though the shot is edited; sharing was not measured |
-| P21 | held | passes and groups add up; overscan |
-| P22 | held | T3, R |
-| P23 | held | T1, T2, T3, R |
-| P24 | held | T1, T2, T3, R |
-| P25 | held | T1 |
-| P26 | held | T1, T2, T3, R |
-| P27 | held | their tiles are traced again |
-| P28 | held | T1, T2, T3, R; damaged counts that pass the order are not shown |
-| P29 | held | T1, T2, T3, R |
-| P30 | held | a paused job's `bands`; no browser |
-| P31 | held | T1 |
-| P32 | held | T1 |
-| P33 | held | T3 |
-| P34 | held | T1, T2, T3, R |
-| P35 | held | T3; a full queue of two scenes lets them be made again |
-| P36 | held | cut or missing PLY and glTF data, with `--allow all` |
-| P37 | held | T1, T2, T3, R; a job that fits no worker stops no other, and ends on larger ones |
-| P38 | held | T1, T2, T3; 24 frames on small disks, fetched and refined while they are evicted; a full farm with one small disk never exits 2; `refine_is_refused_for_its_own_draft`; `cancelled_tries_shut_a_farm_with_a_store` |
-| P39 | held | R; one artist's races, refinements and tries leave room for another, though a refinement takes one artist to 96%, as operations.md allows |
-| P40 | held | T1, T2, T3, R |
-| P41 | known | [An open bug](bugs/resting-job-loses-its-share.md). These held: T1, T2, T3; `frames_without_pages_hold_the_farm` |
-| P42 | held | 40 tiny frames |
-| P43 | held | R; relights in cgroups of 64 MB; no denoiser |
-| P44 | not judged |  |
-| P45 | held | a job that fits no worker stops no other, and ends on larger ones |
-| P46 | held | T3; a worker with a disk of 30 MB joins; `small_disk_makes_a_full_farm_exit_2` |
-| P47 | held | `render` of 100 MB in 64 MB |
-| P48 | held | a removed scene and its images leave the disks; `cancelled_tries_shut_a_farm_with_a_store`; see the repeats above |
-| P49 | known | [An open bug](bugs/busy-disks-repeat-work.md). Not tried here |
-| P50 | held | T1, T2, T3 |
-| P51 | held | T1, T2, T3, R; an heir with room for the scene, and not for all the images |
-| P52 | known | [An open bug](bugs/churn-outruns-repairs.md). These held: T2, T3, R; repairs go on beside a frame that makes do with one copy |
-| P53 | held | T1, T2, T3, R; two names for one scene |
-| P54 | held | T1, T2, T3; the other scene stays |
-| P55 | known | [An open bug](bugs/nobody-up-knows-of-a-change.md). These held: T1, T2, T3, R |
-| P56 | held | T1, T2, T3, R |
-| P57 | held | T2, T3, R |
-| P58 | held | T2, T3 |
-| P59 | held | one worker of one, and of three |
-| P60 | held | T1 |
-| P61 | held | T3 |
-| P62 | held | T3; `joining_worker_spreads_copies` |
-| P63 | held | T1, T2, T3, R; a full farm with one small disk never exits 2; 200 files with changed bytes; `small_disk_makes_a_full_farm_exit_2` |
-| P64 | held | T1, T2, T3, R; a farm's scene out of reach |
-| P65 | held | T1, T2, R |
-| P66 | held | T1 |
-| P67 | held | it outlasts a disk and a leader, and expires when superseded |
-| P68 | held | R; during and after a fault |
-| P69 | held | a worker's log is a full pipe |
-| P70 | held | none is left |
-| P71 | held | no secrets, and a key that all may read |
-| P72 | held | a capture has no name, id or token; the API and etcd serve nobody without a key |
-| P73 | held | R; the API and etcd serve nobody without a key |
-| P74 | held | R |
-| P75 | held | R |
-| P76 | held | another `Origin` or `Host` |
-| P77 | held | no secret, other sites, and bad names for a copy |
-| P78 | held | paths as names and ids; a shot that names a server's file |
-| P79 | held | 3,000 silent or garbled connections beside a frame |
-| P80 | held | 200 files with changed bytes; 3,000 silent or garbled connections beside a frame; six kinds of damaged counts stop no coordinator |
-| P81 | held | four kinds are refused by `bake` and `render`; a payload, variants, a purpose and visibility; a nest against its flat copy |
-| P82 | held | a diffuse wall under a white sky; a point light; four furnaces |
-| P83 | held | `farm up` in a folder with a user's file; `bake` and `generate` into folders with a user's file |
-| P84 | held | a finished image outlasts the upgrade; and going back |
-| P85 | held | R |
-| P86 | held | a farm's scene has no client open its sky's path |
-| P87 | held | a job whose sky is gone says so |
-| P88 | held | T1, T2, T3, R |
-| P89 | held | T2, R; relights in cgroups of 64 MB; no denoiser |
-| P90 | held | relights in cgroups of 64 MB; no denoiser |
-| P91 | held | R; the production's five shots, relit, with 64 KB regions |
-| P92 | held | a worker is killed as the denoising begins |
-| P93 | held | T2, T3; an heir with room for the scene, and not for all the images; SIGTERM just after a start; the only heir is full for a while; `notice_beside_a_full_disk` |
-| P94 | held | T3 |
-| P95 | not judged |  |
-| P96 | held | a worker at a twentieth of its speed is relieved, and no other |
-| P97 | held | `joining_worker_spreads_copies` |
-| P98 | held | from d44ac740, with every node killed just after; a finished image outlasts the upgrade |
-| P99 | held | T2, R |
-| P100 | held | T2, R |
-| P101 | held | T2; a running farm is given a store |
-| P102 | held | T2, R; workers freeze during an outage of the store; frames go on once a worker has their pages, with the store still down; `frames_without_pages_hold_the_farm`; see the repeats above |
-| P103 | held | T2 |
-| P104 | held | T2, R; a move whose copy is half done for 40 s; see the repeats above |
-| P105 | held | R |
-| P106 | held | T2, R |
-| P107 | held | `full_store_lets_restore_replace_a_live_farm` |
-| P108 | held | T2; a running farm is given a store; a move whose copy is half done for 40 s; see the repeats above |
-| P109 | held | 24 frames on small disks, fetched and refined while they are evicted |
-| P110 | held | T2; 24 frames on small disks, fetched and refined while they are evicted |
-| P111 | held | R; the production's five shots, relit, with 64 KB regions |
-| P112 | held | a network with an image and a noise, on four workers; no proxies |
-| P113 | held | T1, T2, T3, R |
-| P114 | held | every disk is emptied, and the scene pushed again |
-| P115 | known | [An open bug](bugs/nobody-up-knows-of-a-change.md). These held: T1 |
-| P116 | held | T1, T2, T3, R |
-| P117 | held | a frozen worker is soon down; last copies are rescued from a worker that its peers cannot reach |
-| P118 | held | a crop |
-| P119 | held | layers add up with a clamp, and leave the beauty |
-| P120 | held | another folder, order and `--allow` |
-| P121 | held | a second push reads nothing; edits that keep a file's size and time are seen |
-| P122 | held | frames equal `--time`, though the shot is edited; sharing was not measured |
-| P123 | held | a job whose sky is gone says so |
-| P124 | held | five limits, at each and one past |
-| P125 | held | too much light, here and on a farm; not glass |
-| P126 | held | `--memory 4GB` in a cgroup v1 of 64 MB; no CPU limit |
-| P127 | not judged |  |
-| P128 | held | one artist fills her share of the disks, and another pushes |
-| P129 | not judged |  |
-| P130 | held | `submit FILE` beside a pushed name; a folder with another scene's name |
-| P131 | held | two names for one scene |
-| P132 | held | 70 s on an empty etcd |
-| P133 | held | an empty mount point counts as down; a damaged pin stops all collection |
-| P134 | held | `restore` needs an empty farm; `backup` of a store that lacks part of a scene |
-| P135 | held | removed scenes, images and a backup leave the store |
-| P136 | held | a harbor and a shot from each released program |
-| P137 | held | another version of the API; an old worker stays out, and an old image is not refined |
-| P138 | held | a job has the kinds, and a later push checks again; four kinds are refused by `bake` and `render`; what is hidden is no error |
-| P139 | held | a job has the kinds, and a later push checks again; four kinds stay in `info` and the EXR |
-| P140 | held | four kinds of bad shot |
-| P141 | known | [An open bug](bugs/stretched-spot-changes-its-type.md). These held: a printed shot changes no bit |
-| P142 | held | hiding equals deleting; a holdout |
-| P143 | held | the layer `direct`, and a clamp that is never reached |
-| P144 | known | [An open bug](bugs/rolling-curve-has-no-vectors.md). These held: an edge's blur, and half the shutter; vectors |
-| P145 | held | a payload, variants, a purpose and visibility |
-| P146 | held | a nest against its flat copy |
-| P147 | held | three nodes' values |
-| P148 | held | a tube's width and depth; Beer's law |
-| P149 | held | a cube's limit point, and no light inside it; no displacement |
-| P150 | held | 7 mm at 4,000 km |
-| P151 | held | an sRGB patch; UDIM tiles; ACEScg |
-| P152 | held | overscan; a crop; Cryptomatte's shares, read by OpenImageIO |
-| P153 | held | every option of `--help` is in the reference |
-| P154 | not judged |  |
-| P155 | held | an unknown key |
-| P156 | held | bad names, and a black picture |
-| P157 | held | a farm's scene out of reach; a flipped bit in each blob |
-| P158 | held | five answers fit openapi.json, and four failures have their codes |
-| P159 | held | four metrics against `status` |
-| P160 | held | a save keeps comments and layout |
-| P161 | held | a viewer that never reads |
-| P162 | held | R; one artist fills her share of the disks, and another pushes |
-| P163 | held | `restore_revives_revoked_token` |
-| P164 | held | an old and an empty member wait for the third |
-| P165 | held | every disk is emptied, and the scene pushed again |
-| P166 | held | a diffuse wall under a white sky; a point light; a glTF emitter |
-| P167 | held | a sequence that is refused at its third frame; a bake says that its disk is full, though with exit 1 and not 2 |
-
-## Where the manual disagreed with itself
-
-These were settled by the weaker wording, and were then read again for a small change that would keep the stronger.
-
-| The stronger promise | Now |
-|---|---|
-| Exit 75 comes at `--patience` | [Kept for questions](bugs/patience-takes-28-s-more.md). A change is still heard out |
-| `--memory` is never passed | [Kept by `render`](bugs/lights-and-denoiser-pass-memory.md). USD's own library still needs 256 MB, and to refuse less would stop bakes that work |
-| Going back takes the same steps as an upgrade | [It fails no job](bugs/going-back-fails-a-job-with-new-keys.md) |
-| A job is never dropped | Not kept for a frame past a limit on light or glass, which has no right image to give |
-| A warning leaves the picture as asked | Not kept for pbrt's integrators and filters. A refusal would stop ordinary files, and to render them as asked is new work |
-| A bake does not depend on the machine | Not kept for the last bits that USD's own library computes |
-| Samples are on two disks | Not kept on a farm that is down to one worker, which could otherwise finish nothing |
-| A transient job is kept like any other | Not kept by a store, which would have to take a frame for every movement of a slider |
-| A revoked token is useless at the next request | Kept at a coordinator whose file has the change. The others would have to ask etcd for every request |
+| P1 | held | all | `farm_faults` | |
+| P2 | known | all | `farm_faults`, `history` | [An open bug](bugs/tiny-workers-outlast-the-simulator.md) |
+| P3 | held | 1, 2, 3, 5, 7, 8 | `copies` | |
+| P4 | held | all | `scene_names` | |
+| P5 | held | 1, 3, 5, 7 | `history` | |
+| P6 | tests only | | `local_farm` | |
+| P7 | held | all | `local_farm` | |
+| P8 | held | 1, 3, 5, 6, 7, 9 | `farm_faults` | No run timed an election |
+| P9 | held | 9 | `history` | |
+| P10 | held | 1, 3, 5, 7 | `etcd_members` | |
+| P11 | held | 1, 5 | `skewed_clocks` | |
+| P12 | held | all | `farm_commands` | |
+| P13 | held | all | `farm_bits` | |
+| P14 | held | all | `layers` | |
+| P15 | held | all | `sequences` | |
+| P16 | held | all | `farm_bake` | |
+| P17 | held | all | `same_bits`, `threads` | One machine and one compiler |
+| P18 | held | 1, 6 | `history` | |
+| P19 | tests only | | `upgrade` | |
+| P20 | held | 6 | `sequences` | |
+| P21 | tests only | | `passes`, `layers` | |
+| P22 | held | 1, 3, 5, 7 | `verify`, `diff` | |
+| P23 | held | all | `farm_commands` | |
+| P24 | held | all | `gateway` | |
+| P25 | held | 1, 3, 5, 7 | `copies` | |
+| P26 | held | 1, 3, 5, 7 | `gateway` | |
+| P27 | held | 1, 2, 4, 7, 8 | `copies` | |
+| P28 | held | all | | |
+| P29 | held | all | `render` | |
+| P30 | held | 1, 3, 5, 7 | `web_page`, `page_truth` | |
+| P31 | held | 1, 3, 5, 7 | `live` | |
+| P32 | held | 1, 3, 5, 7 | `live`, `live_rescue` | |
+| P33 | held | 1, 7 | `farm_faults` | |
+| P34 | held | 1, 7 | `farm_faults` | |
+| P35 | held | 1, 7 | `farm_faults` | |
+| P36 | tests only | | `bake`, `allow` | |
+| P37 | held | all | `job_control` | |
+| P38 | held | 5 | `job_control` | |
+| P39 | tests only | | `job_control` | |
+| P40 | held | 5 | `job_control` | After a mistake of the checker was mended |
+| P41 | known | | `farm_sharing` | [An open bug](bugs/resting-job-loses-its-share.md) |
+| P42 | held | [probe](#probes-of-eight-promises) | | 300 tiny frames, of which the slowest took 0.36 s |
+| P43 | held | 6 | `farm_bounds` | |
+| P44 | tests only | | `farm_replicas` | Not its time |
+| P45 | tests only | | `farm_bounds`, `room_on_workers` | |
+| P46 | tests only | | `full_disks` | |
+| P47 | tests only | | `streaming_bake`, `render_memory` | |
+| P48 | tests only | | `leftovers`, `farm_scenes` | |
+| P49 | held | [measured](#probes-of-eight-promises) | | On earlier builds, and not on this one. The manual no longer states it in these words |
+| P50 | held | all | `copies` | |
+| P51 | held | all | `scene_names` | |
+| P52 | known | all | `copies` | [An open bug](bugs/churn-outruns-repairs.md) |
+| P53 | held | all | `farm_scenes` | |
+| P54 | held | all | `farm_scenes` | |
+| P55 | known | all | `job_control` | [An open bug](bugs/nobody-up-knows-of-a-change.md) |
+| P56 | held | all | `job_control` | |
+| P57 | held | 9 | `membership` | |
+| P58 | tests only | | `membership` | |
+| P59 | tests only | | `farm_commands` | |
+| P60 | held | all | `farm_bake` | |
+| P61 | held | 1, 3, 5, 7 | `readers` | |
+| P62 | held | 1, 2, 4, 5, 7, 9 | `membership` | |
+| P63 | held | all | `farm_commands` | |
+| P64 | held | all | `farm_commands` | One `generate` took 141 s |
+| P65 | held | 1, 2, 3, 4, 5, 6, 7, 8 | `copies` | |
+| P66 | held | 1, 3, 5, 7 | `every_route`, `pipeline` | |
+| P67 | held | 1, 3, 5, 7 | `simulator.TransientShots` | |
+| P68 | tests only | | `doctor`, `doctor_foresight` | |
+| P69 | tests only | | `hardening` | |
+| P70 | tests only | | `local_farm` | |
+| P71 | tests only | | `security` | |
+| P72 | tests only | | `security` | |
+| P73 | tests only | | `security`, `every_route` | |
+| P74 | tests only | | `security` | |
+| P75 | tests only | | `hardening`, `late_revocation` | |
+| P76 | tests only | | `web_page` | |
+| P77 | tests only | | `live` | |
+| P78 | tests only | | `security` | |
+| P79 | tests only | | `farm_hostile`, `security` | |
+| P80 | tests only | | `farm_hostile` | The fuzzers too |
+| P81 | tests only | | `allow`, `usd_omissions` | |
+| P82 | tests only | | `furnace`, `direct_light` | |
+| P83 | tests only | | `operators_slips`, `bake` | |
+| P84 | tests only | | `released_farm`, `released_store` | |
+| P85 | held | [probe](#probes-of-eight-promises) | | On two workers, and not with every limit reached |
+| P86 | held | [probe](#probes-of-eight-promises) | | A scene whose own shot names a path |
+| P87 | held | all | `farm_stalls` | |
+| P88 | held | all | `exr_forms` | |
+| P89 | held | all | `relighting` | |
+| P90 | held | 6 | `relighting` | |
+| P91 | held | 6 | `random_scenes` | |
+| P92 | held | 6 | `farm_denoise` | |
+| P93 | held | 1, 2, 4, 5, 7, 9 | `notice_with_a_store`, `simulator.Departures` | |
+| P94 | held | 9 | `copies`, `simulator.ThreeCopies` | |
+| P95 | held | [probe](#probes-of-eight-promises) | | Three farms, watched for over ten minutes |
+| P96 | tests only | | `coordinator.SpeedsTest` | |
+| P97 | held | [probe](#probes-of-eight-promises) | | A census of 32 workers, of which six were then lost |
+| P98 | tests only | | `released_farm`, `upgrade` | |
+| P99 | held | 2, 4, 8 | `store` | |
+| P100 | held | 2, 4, 8 | `store` | |
+| P101 | held | 2, 4, 8 | `store` | |
+| P102 | held | 2, 4, 8 | `work_without_the_store` | |
+| P103 | held | 2, 4, 8 | `s3_refusals` | |
+| P104 | held | 2, 4, 8 | `backup` | |
+| P105 | held | 4, 8 | | |
+| P106 | held | 2, 4, 8 | `backup` | |
+| P107 | tests only | | `simulator.Restore` | |
+| P108 | tests only | | `store`, `simulator.MovedStore` | |
+| P109 | tests only | | `simulator.RoomWithAStore` | |
+| P110 | tests only | | `stored_oddities`, `simulator.Store` | |
+| P111 | held | 9 | `production`, `relighting` | |
+| P112 | tests only | | `networks_under_faults` | |
+| P113 | held | all | `job_numbers` | |
+| P114 | tests only | | `lost_shot` | |
+| P115 | known | 1, 5 | `forgotten_records` | [An open bug](bugs/nobody-up-knows-of-a-change.md) |
+| P116 | held | all | `job_control` | |
+| P117 | tests only | | `partial_cuts`, `simulator.LastCopies` | |
+| P118 | tests only | | `same_bits` | |
+| P119 | tests only | | `light_paths` | |
+| P120 | tests only | | `push_identity`, `usd_identity` | |
+| P121 | tests only | | `push_identity`, `farm_bake` | |
+| P122 | held | 6 | `animation` | |
+| P123 | tests only | | `lost_shot` | |
+| P124 | tests only | | `docs` | That holds each limit to its constant, and few limits are tried at their edge |
+| P125 | tests only | | `worker.BundleTracer` | Too much light, on a worker |
+| P126 | tests only | | `local_farm` | |
+| P127 | tests only | | `farm_bake`, `large_masks` | |
+| P128 | tests only | | `full_disks` | |
+| P129 | broken | [measured](#probes-of-eight-promises) | | The last run missed all three ranges. The manual now gives that run's figures instead |
+| P130 | tests only | | `scene_names` | |
+| P131 | tests only | | `farm_scenes`, `scene_names` | |
+| P132 | tests only | | `operators_slips`, `simulator.KeptImages` | |
+| P133 | tests only | | `store` | |
+| P134 | tests only | | `backup` | |
+| P135 | tests only | | `leftovers` | |
+| P136 | tests only | | `released_scenes` | |
+| P137 | tests only | | `released_farm`, `upgrade` | |
+| P138 | tests only | | `allow`, `usd_bystanders` | |
+| P139 | tests only | | `allow` | |
+| P140 | tests only | | `shots` | |
+| P141 | tests only | | `usd_laid_shots`, `usd_shots_in_motion` | |
+| P142 | tests only | | `linking`, `baked_emitters` | |
+| P143 | tests only | | `lighting_controls` | |
+| P144 | tests only | | `usd_mean_of_stills`, `usd_sharp_vectors` | |
+| P145 | tests only | | `usd_composition`, `usd_lights`, `usd_surfaces`, `usd_visibility` | |
+| P146 | tests only | | `usd_nests` | |
+| P147 | tests only | | `usd_node_reference` | |
+| P148 | tests only | | `usd_volumes`, `usd_hair` | |
+| P149 | tests only | | `large_faces`, `sharp_folds` | |
+| P150 | tests only | | `wide_scenes` | |
+| P151 | tests only | | `color`, `texture_files` | |
+| P152 | tests only | | `pictures`, `layers` | |
+| P153 | tests only | | `docs` | |
+| P154 | tests only | | `bundle`, `doctor`, `own_etcd` | No test starts a farm under systemd or Slurm |
+| P155 | tests only | | `config` | |
+| P156 | held | [probe](#probes-of-eight-promises) | | Seven bad names, and three black pictures |
+| P157 | tests only | | `info`, `reading_from_a_farm` | |
+| P158 | tests only | | `openapi`, `pipeline` | |
+| P159 | tests only | | `metrics`, `explain` | |
+| P160 | tests only | | `live_edits`, `live_rescue` | |
+| P161 | tests only | | `display` | |
+| P162 | tests only | | `security` | |
+| P163 | tests only | | `security`, `hardening` | |
+| P164 | tests only | | `etcd_recovery`, `etcd_upkeep` | |
+| P165 | tests only | | `etcd_recovery`, `operators_slips` | |
+| P166 | tests only | | `pbrt_references`, `gltf` | |
+| P167 | tests only | | `animation`, `streaming_bake` | |
+| P168 | held | 2, 3, 4, 6, 7, 8 | `sequence_faults` | |
+| P169 | held | 2, 3, 4, 6, 7, 8 | `written_sequences` | |
+| P170 | tests only | | `written_sequences`, `sequence_faults` | |
+| P171 | held | 2, 3, 4, 6, 7, 8 | `sequence_faults` | |
+| P172 | held | 3, 4, 6, 7, 8 | `written_sequences` | |
+| P173 | held | 2 | `sequence_faults` | |
+| P174 | held | 2, 3, 4, 6, 7, 8 | `written_sequences` | |
+| P175 | held | 2, 3, 4, 6, 7, 8 | `written_sequences` | |
+| P176 | held | 2, 3, 4, 6, 7, 8 | `written_sequences` | |
+| P177 | held | 2, 3, 4, 5, 6, 7, 8, 9 | `light_cache_faults` | |
+| P178 | tests only | | `light_cache` | |
+| P179 | tests only | | `farm_light_cache` | |
+| P180 | tests only | | `light_cache` | |
+| P181 | held | 6 | `farm_light_cache` | |
+| P182 | tests only | | `pilot` | |
+| P183 | tests only | | `usd_memos` | |
+| P184 | tests only | | `usd_memos`, `push_identity` | |
+| P185 | tests only | | `hosts` | |
+| P186 | tests only | | `partial_cuts`, `simulator.BusyDisks` | |
+| P187 | tests only | | `farm_replicas`, `hosts` | |
+| P188 | tests only | | `usd_passes`, `random_passes` | |
+| P189 | tests only | | `usd_fog_layers`, `light_cache` | |
+| P190 | tests only | | `usd_passes` | |
+| P191 | tests only | | `usd_passes`, `random_passes` | |
+| P192 | tests only | | `exr_forms` | |
+| P193 | tests only | | `exr_forms` | |
+| P194 | held | 6 | `farm_denoise` | |
+| P195 | tests only | | `studio_usd` | |
+| P196 | tests only | | `hydra` | |
+| P197 | tests only | | `blender_addon` | |
+| P198 | held | all | `simulator.WorkUnderWay` | |
+| P199 | tests only | | `worker.Relays` | The routes only. [Seed 11005](testing-passes-files-and-hosts.md) held on an earlier build |
+| P200 | held | 2, 3, 4, 5, 6, 7, 8, 9 | `deep` | |
+| P201 | held | 2, 3, 4, 5, 6, 7, 8, 9 | `deep` | |
+| P202 | held | 2, 3, 6, 7, 8 | `deep` | |
+| P203 | tests only | | `deep`, `usd_deep` | |
+| P204 | tests only | | `deep`, `page_truth` | |
+| P205 | tests only | | `usd_deep` | |
+| P206 | tests only | | `deep` | Its memory, and not its room on the disks |
+| P207 | held | 2, 3, 4, 5, 6, 7, 8, 9 | `shadow_catcher` | |
+| P208 | tests only | | `shadow_catcher` | |
+| P209 | held | 2, 3, 4, 5, 6, 7, 8, 9 | `usd_data_layers`, `closest_sample` | |
+| P210 | tests only | | `usd_data_layers` | |
+| P211 | tests only | | `usd_data_layers`, `closest_sample` | |
+| P212 | tests only | | `usd_data_layers` | |
+| P213 | held | 2, 3, 4, 5, 6, 7, 8, 9 | `usd_data_layers` | |

@@ -197,3 +197,15 @@ The same reader compared these as their authors handed them over.
 | The probe exempts the keys of `exr` | It became so | Yes. None of them changes a sample |
 | `diff` refuses two parts | It became so, since it now reads parts | Yes. It must refuse parts with different windows |
 | The fuzzers' request to denoise, `Drainer`'s live workers, and `test_relighting`'s key `exr` | No | Yes. They follow new fields and signatures |
+
+## After 0452dc73
+
+A tester who had written none of the code judged the first four, and wrote the last.
+
+| Check | Was the former wrong? | Is the new one as strict? |
+|---|---|---|
+| The mark on seed 1229 is gone | No | Stricter. The seed ends in time in eight timings, though [it still crawls](bugs/crowded-tiny-farm-crawls.md) |
+| `lights.moved.cast_percent` is the mean of sixteen seeds | Yes | Its limit of 51.4 is below both earlier ones. It counted 50.411, which is its record |
+| The request to denoise in `HttpServer.EveryRequestAndItsAnswerSurviveTheTrip` | It became so, since the field `exposure` is gone | Yes. The field in its place is also set, and must also survive the trip |
+| A request key is taken again with another name of the source file | No test was changed | Every other difference is still refused |
+| `SocketBuffers.StalledPeersTakeOnlySoMuch…` once missed its lower bound of 1 MB by 2 KB | Yes. A new link gives the kernel only a few packets, so its peers held from 1.2 to 2.1 MB, by timing. It never reached the budget, and **passed with the bound taken out** | Stricter. Its peers read 96 KB before they stall, so they fill the budget of 4 MB, which is now the lower bound. Twelve runs, four at a time on one core, held 5.5 to 6.5 MB. With the bound taken out it fails at 12.6 MB. `NorDoPeersThatNeverRead` keeps the former case and its upper bound, and its lower bound is only that something was queued |

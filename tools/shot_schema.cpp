@@ -151,7 +151,8 @@ Json schema_of(Rule rule) {
     if (rule.may_be_wide) channels["items"].erase("minimum");
     return {{"anyOf", {schema_of<float>(rule), channels}}};
   } else if constexpr (Is<Value, Aovs>) {
-    const Json of_paths = {{"type", "string"}, {"pattern", R"(^[\w-]+(_\*$|(_\*)?=))"}};
+    const Json of_paths = {{"type", "string"},
+                           {"pattern", R"(^([\w-]+(_\*$|(_\*)?=)|(closest_)?primvar:[\w:]+$))"}};
     return list_of({{"anyOf", {{{"enum", aov_names()}}, of_paths}}});
   } else if constexpr (Is<Value, std::optional<PixelRect>>) {
     Json ends = schema_of<std::array<uint32_t, 4>>(rule);

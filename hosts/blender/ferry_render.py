@@ -34,21 +34,31 @@ EXPORTED_WORLD_NODES = {"OUTPUT_WORLD", "BACKGROUND", "TEX_ENVIRONMENT", "MAPPIN
 EXPORTED_NODES = {
     *("BSDF_DIFFUSE", "BSDF_GLASS", "BSDF_GLOSSY", "BSDF_METALLIC", "BSDF_PRINCIPLED", "BSDF_REFRACTION", "BSDF_SHEEN", "BSDF_TRANSLUCENT"),
     *("BSDF_TRANSPARENT", "EMISSION", "SUBSURFACE_SCATTERING", "ADD_SHADER", "MIX_SHADER"),
-    *("RGB", "VALUE", "TEX_IMAGE", "TEX_COORD", "UVMAP", "NEW_GEOMETRY", "NORMAL", "BUMP", "NORMAL_MAP"),
+    *("RGB", "VALUE", "TEX_IMAGE", "TEX_COORD", "UVMAP", "NEW_GEOMETRY", "NORMAL", "NORMAL_MAP"),
     *("BLACKBODY", "BRIGHTCONTRAST", "COMBINE_COLOR", "GAMMA", "HUE_SAT", "INVERT", "MIX", "RGBTOBW", "SEPARATE_COLOR"),
     *("CLAMP", "COMBXYZ", "MAPPING", "MAP_RANGE", "MATH", "SEPXYZ", "VECTOR_ROTATE", "VECT_MATH"),
 }
-# Of these nodes, it writes only some outputs, or loses some choices of a setting.
+# Of these nodes, it writes only some outputs, or loses some choices of their settings.
 EXPORTED_OUTPUTS = {"TEX_COORD": {"UV", "Object", "Normal"}, "NEW_GEOMETRY": {"Position", "Normal"}}
 LOST_CHOICES = {
-    "MATH": ("operation", {"COMPARE", "SMOOTH_MAX", "ARCTANGENT"}),
-    "VECT_MATH": ("operation", {"REFLECT", "REFRACT", "POWER", "SIGN"}),
-    "VECTOR_ROTATE": ("rotation_type", {"AXIS_ANGLE", "X_AXIS", "Y_AXIS", "EULER_XYZ"}),
-    "MAP_RANGE": ("interpolation_type", {"SMOOTHERSTEP"}),
-    "COMBINE_COLOR": ("mode", {"HSL"}),
-    "SEPARATE_COLOR": ("mode", {"HSL"}),
-    "TEX_IMAGE": ("projection", {"BOX", "SPHERE", "TUBE"}),
+    "MATH": {"operation": {"COMPARE", "SMOOTH_MAX", "ARCTANGENT"}},
+    "VECT_MATH": {"operation": {"REFLECT", "REFRACT", "POWER", "SIGN"}},
+    "VECTOR_ROTATE": {"rotation_type": {"AXIS_ANGLE", "X_AXIS", "Y_AXIS", "EULER_XYZ"}},
+    "MAP_RANGE": {"interpolation_type": {"SMOOTHERSTEP"}},
+    "COMBINE_COLOR": {"mode": {"HSL"}},
+    "SEPARATE_COLOR": {"mode": {"HSL"}},
+    "TEX_IMAGE": {"projection": {"BOX", "SPHERE", "TUBE"}, "interpolation": {"Cubic", "Smart"}},
+    "TEX_ENVIRONMENT": {"projection": {"MIRROR_BALL"}, "interpolation": {"Closest", "Cubic", "Smart"}},
+    "NORMAL_MAP": {"space": {"OBJECT", "WORLD", "BLENDER_OBJECT", "BLENDER_WORLD"}},
+    "BSDF_SHEEN": {"distribution": {"ASHIKHMIN"}},
+    "SUBSURFACE_SCATTERING": {"falloff": {"BURLEY", "RANDOM_WALK_SKIN"}},
 }
+# Every rough surface becomes Blender's fullest GGX.
+EXPORTED_DISTRIBUTIONS = {"BSDF_REFRACTION": "GGX"} | dict.fromkeys(("BSDF_GLASS", "BSDF_GLOSSY", "BSDF_METALLIC", "BSDF_PRINCIPLED"), "MULTI_GGX")
+EXPORTED_COLOR_SPACES = {"sRGB", "Non-Color", "Linear Rec.709"}
+PLAIN_TEXTURE_MAPPING = {"translation": (0, 0, 0), "rotation": (0, 0, 0), "scale": (1, 1, 1), "mapping_x": ("X",), "mapping_y": ("Y",), "mapping_z": ("Z",)}
+# The exporter writes these whether or not a view layer includes them.
+LAYER_FILTERS = {"use_sky": "environment", "use_solid": "surfaces", "use_strand": "curves", "use_volumes": "volumes"}
 
 # Only the main thread may export, and a window renders on another.
 _errands: queue.SimpleQueue[Callable[[], None]] = queue.SimpleQueue()
@@ -139,6 +149,8 @@ class FerryEngine(bpy.types.RenderEngine):  # type: ignore[misc]
         width, height = self.resolution_x, self.resolution_y
         shot = {"resolution": [width, height], "spp": scene.ferry.samples, "bounces": scene.ferry.bounces, "transparent_sky": settings.film_transparent}
         shot["camera"] = _camera_of(scene) | {"pixel_aspect": settings.pixel_aspect_x / settings.pixel_aspect_y}
+        if cycles := getattr(scene, "cycles", None):
+            shot["camera"]["exposure"] = cycles.film_exposure
         if not scene.world and all(thing.type != "LIGHT" for thing in _things_in(depsgraph)):
             shot["lights"] = []  # Ferry would otherwise light it by itself.
         if settings.use_border:
@@ -310,7 +322,9 @@ def _camera_of(scene: Any) -> dict[str, Any]:
     keys["fov"] = math.degrees(2 * math.atan(height / 2 / -middle.z))
     if lens.dof.use_dof:
         target = lens.dof.focus_object
-        distance = abs(back.dot(to_world.translation - target.matrix_world.translation)) if target else lens.dof.focus_distance
+        bone = target and target.pose and target.pose.bones.get(lens.dof.focus_subtarget)
+        place = target and (target.matrix_world @ bone.matrix if bone else target.matrix_world).translation
+        distance = abs(back.dot(to_world.translation - place)) if target else lens.dof.focus_distance
         keys |= {"focus_distance": max(distance, 1e-5), "lens_radius": lens.lens / 1000 / (2 * lens.dof.aperture_fstop)}
     return keys
 
@@ -322,6 +336,16 @@ def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
         yield "motion", "motion blur"
     if depsgraph.view_layer.material_override:
         yield "materials", "the view layer's material override"
+    if depsgraph.view_layer.world_override:
+        yield "lights", "the view layer's world override"
+    yield from (("visibility", f"the view layer's leaving out of {what}") for key, what in LAYER_FILTERS.items() if not getattr(depsgraph.view_layer, key))
+    if scene.render.film_transparent and getattr(getattr(scene, "cycles", None), "film_transparent_glass", False):
+        yield "visibility", "the film's transparent glass"
+    if getattr(getattr(scene, "cycles", None), "sample_clamp_direct", 0) > 0:
+        yield "lights", "Cycles' clamp on direct light"
+    lens = scene.camera.data
+    if lens.type == "PERSP" and lens.dof.use_dof and (lens.dof.aperture_blades >= 3 or lens.dof.aperture_ratio != 1):
+        yield "camera", f"the blades or the ratio of the aperture of {scene.camera.name}"
     things = _things_in(depsgraph)
     for thing in things:
         if thing.light_linking.receiver_collection or thing.light_linking.blocker_collection:
@@ -330,16 +354,39 @@ def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
             yield from (("lights", f"the {what} of {thing.name}") for what in _omissions_of_lamp(thing))
         elif _is_set_apart(thing, depsgraph.view_layer):
             yield "visibility", f"the ray visibility, holdout or shadow catching of {thing.name}"
-    slots = (slot for one in depsgraph.object_instances if one.object.type != "VOLUME" for slot in one.object.material_slots)
-    for material in dict.fromkeys(slot.material.original for slot in slots if slot.material):
-        yield from ((kind, f"the {what} the material {material.name}") for kind, what in dict.fromkeys(_omissions_of_material(material)))
-    for node in {link.from_node for link in _links_of(scene.world) if link.from_node.type not in EXPORTED_WORLD_NODES}:
-        yield "lights", f"the world's node {node.name}"
+    for material, uv_maps in _materials_in(depsgraph).items():
+        yield from ((kind, f"the {what} the material {material.name}") for kind, what in dict.fromkeys(_omissions_of_material(material, uv_maps)))
+    for output in dict.fromkeys(link.from_socket for link in _links_of(scene.world)):
+        yield from (("lights", f"the world's {what}") for what in _omissions_of_sky(output))
     if (seen := getattr(scene.world, "cycles_visibility", None)) and not all(getattr(seen, ray, True) for ray in (*RAYS, "scatter")):
         yield "lights", "the world's ray visibility"
 
 
-def _omissions_of_material(material: Any) -> Iterator[tuple[str, str]]:
+def _materials_in(depsgraph: Any) -> dict[Any, set[str]]:
+    """Each has the names of the UV maps that its meshes render with."""
+    materials: dict[Any, set[str]] = {}
+    for thing in (one.object for one in depsgraph.object_instances if one.object.type != "VOLUME"):
+        for material in (slot.material.original for slot in thing.material_slots if slot.material):
+            materials.setdefault(material, set()).update(uv.name for uv in getattr(thing.data, "uv_layers", ()) if uv.active_render)
+    return materials
+
+
+def _omissions_of_sky(output: Any) -> Iterator[str]:
+    """Of a Mapping the exporter takes only the rotation."""
+    node = output.node
+    if node.type not in EXPORTED_WORLD_NODES:
+        yield f"node {node.name}"
+    elif node.type == "TEX_COORD" and output.name != "Generated":
+        yield f"output {output.name} of the node {node.name}"
+    elif node.type == "MAPPING":
+        moves = node.inputs["Location"].enabled and any(node.inputs["Location"].default_value)
+        if node.vector_type == "TEXTURE" or moves or tuple(node.inputs["Scale"].default_value) != (1, 1, 1):
+            yield f"type, location or scale of the node {node.name}"
+    else:
+        yield from (f"{setting} of the node {node.name}" for setting in _lost_settings_of(output, set()))
+
+
+def _omissions_of_material(material: Any, uv_maps: set[str]) -> Iterator[tuple[str, str]]:
     end = material.node_tree.get_output_node("CYCLES") if _links_of(material) else None
     if not end:
         return
@@ -356,15 +403,72 @@ def _omissions_of_material(material: Any) -> Iterator[tuple[str, str]]:
             yield "materials", f"node {node.name} in"
         elif output.name not in EXPORTED_OUTPUTS.get(node.type, {output.name}):
             yield "materials", f"output {output.name} of the node {node.name} in"
-        elif choice := _lost_choice_of(node):
-            yield "materials", f"choice {choice} of the node {node.name} in"
+        else:
+            yield from (("materials", f"{setting} of the node {node.name} in") for setting in _lost_settings_of(output, uv_maps))
 
 
-def _lost_choice_of(node: Any) -> str | None:
-    if node.type == "MIX" and node.data_type == "RGBA" and node.blend_type != "MIX":
-        return str(node.blend_type)
-    setting, lost = LOST_CHOICES.get(node.type, ("type", set()))
-    return str(getattr(node, setting)) if getattr(node, setting) in lost else None
+def _lost_settings_of(output: Any, uv_maps: set[str]) -> Iterator[str]:
+    """Those that change this output, in a node that is exported."""
+    node = output.node
+    yield from (f"choice {getattr(node, key)}" for key, lost in LOST_CHOICES.get(node.type, {}).items() if getattr(node, key) in lost)
+    if node.type in EXPORTED_DISTRIBUTIONS:
+        yield from (f"choice {choice}" for choice in _lost_choices_of_bsdf(node))
+    elif node.type in ("TEX_IMAGE", "TEX_ENVIRONMENT"):
+        yield from _lost_settings_of_image(output)
+    elif node.type == "MIX" and node.data_type == "RGBA" and node.blend_type != "MIX":
+        yield f"choice {node.blend_type}"
+    elif node.type == "MAP_RANGE" and node.clamp and _may_fall(node):
+        yield "clamp of a falling range"
+    elif node.type == "NORMAL_MAP" and node.uv_map and uv_maps - {node.uv_map}:
+        yield f"UV map {node.uv_map}"
+    elif node.type in ("UVMAP", "TEX_COORD") and output.name == "UV" and node.from_instancer:
+        yield "choice From Instancer"
+    elif node.type == "TEX_COORD" and output.name == "Object" and node.object:
+        yield f"object {node.object.name}"
+
+
+def _lost_choices_of_bsdf(node: Any) -> Iterator[str]:
+    def uses(name: str) -> bool:
+        return bool(_source_of(node.inputs[name]) or node.inputs[name].default_value > 0)
+
+    is_principled = node.type == "BSDF_PRINCIPLED"
+    if node.distribution != EXPORTED_DISTRIBUTIONS[node.type] and uses("Roughness") and (not is_principled or uses("Metallic") or uses("Transmission Weight")):
+        yield node.distribution
+    if is_principled and node.subsurface_method != "RANDOM_WALK" and uses("Subsurface Weight"):
+        yield node.subsurface_method
+
+
+def _lost_settings_of_image(output: Any) -> Iterator[str]:
+    node, image = output.node, output.node.image
+    if any(tuple(getattr(node.texture_mapping, key)) != plain for key, plain in PLAIN_TEXTURE_MAPPING.items()):
+        yield "texture mapping"
+    if not image:
+        return
+    space = image.colorspace_settings
+    if output.name == "Alpha":
+        if image.alpha_mode == "NONE" and _has_holes(image):
+            yield "alpha mode None"
+    elif space.name not in EXPORTED_COLOR_SPACES:
+        yield f"colour space {space.name}"
+    elif node.type == "TEX_IMAGE" and not node.outputs["Alpha"].is_linked and not space.is_data:
+        # Cycles then multiplies the colour by the alpha, unless the file has done so.
+        is_kept = image.alpha_mode in ("NONE", "CHANNEL_PACKED") or (image.alpha_mode == "PREMUL" and image.is_float)
+        if not is_kept and _has_holes(image):
+            yield "darkening by the unused alpha"
+
+
+def _has_holes(image: Any) -> bool:
+    if image.depth not in (16, 32, 64, 128) or image.channels != 4:
+        return False
+    pixels = numpy.empty(len(image.pixels), numpy.float32)
+    image.pixels.foreach_get(pixels)
+    return bool((pixels[3::4] < 1).any())
+
+
+def _may_fall(map_range: Any) -> bool:
+    """The exporter clamps as if To Min were the lesser."""
+    start, end = (socket for socket in map_range.inputs if socket.enabled and socket.name in ("To Min", "To Max"))
+    return bool(_source_of(start) or _source_of(end) or numpy.greater(start.default_value, end.default_value).any())
 
 
 def _source_of(socket: Any) -> Any:
@@ -423,6 +527,10 @@ def _omissions_of_lamp(thing: Any) -> Iterator[str]:
         yield "ray visibility"
     if getattr(thing.data, "spread", math.pi) < math.pi - 1e-3:
         yield "spread"
+    if not thing.data.use_shadow:
+        yield "lack of shadows"
+    if thing.data.type == "AREA" and getattr(getattr(thing.data, "cycles", None), "is_portal", False):
+        yield "portal"
     for node in (link.from_node for link in _links_of(thing.data)):
         if node.type != "EMISSION" or (*node.inputs["Color"].default_value[:3], node.inputs["Strength"].default_value) != (1, 1, 1, 1):
             yield f"node {node.name}"

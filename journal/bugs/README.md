@@ -10,9 +10,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
-- [While a standby is cut off from the workers, `verify` takes 12 s, and every fetch of an image took longer](cut-standby-delays-every-fetch.md)
-- [A light cache still lets a trace of light through a pleated wall](light-cache-leaks-faintly-behind-a-pleated-wall.md)
+- [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
+- [A push sometimes waits for a worker that no gateway can reach](push-sometimes-waits-for-a-cut-off-worker.md)
+- [A sequence that is submitted again with its request key does not send its lost image](repeated-sequence-sends-no-lost-image.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
@@ -151,6 +152,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Applied schemas that change a picture are dropped](applied-schemas-are-dropped.md)
 - [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
 - [Arnold's rendering space was ignored](arnold-rendering-space-was-ignored.md)
+- [Arnold's controls on a mesh light of UsdLux's were passed over in silence](arnolds-primvars-on-a-mesh-light.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
 - [A backup went to a former copy of the store that the leader shared with most workers](backup-follows-most-workers-astray.md)
 - [A leader on a former copy of the store acknowledged a backup that was only there](backup-goes-to-a-former-copy.md)
@@ -161,6 +163,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A subdivided face of over 128 points came out lopsided](big-ngon-subdivides-lopsided.md)
 - [A PNG or JPEG sky from Blender 5.2 was too bright and pale](blender-5-sky-is-too-bright.md)
 - [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
+- [Blender's add-on ignored the film's exposure, and some settings of nodes](blender-add-on-drops-secondary-settings.md)
 - [Blender's add-on rendered some everyday scenes wrongly, with no word](blender-add-on-drops-settings.md)
 - [Brushed metal from Blender was brushed across, and turned the wrong way](blender-anisotropy-turned.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
@@ -212,6 +215,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`link/../x` was taken for another file](dots-after-a-link.md)
 - [Every render layer has the fog](every-layer-has-the-fog.md)
 - [Every level of detail is drawn at once](every-level-of-detail-is-drawn.md)
+- [`--ocio-space` passed over an expression that was named `shadow_catcher`](expression-named-shadow-catcher-is-not-converted.md)
 - [An EXR's colour is not divided by its alpha, as a TIFF's is](exr-is-not-divided-by-its-alpha.md)
 - [A set that only glows got the default lights while the glow was off](faded-glow-turns-default-lights-on.md)
 - [A frame whose lights had faded out got the default lights](faded-light-turns-default-lights-on.md)
@@ -250,6 +254,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A glTF skin or morph blurred through five poses, however it moved](gltf-skin-blurs-through-five-poses.md)
 - [A glTF twin's edit went to another lamp](gltf-twins-swap-edits.md)
 - [glTF's vertex colours were one to a triangle](gltf-vertex-colours-flat.md)
+- [In a large scene, a shot's path of a group was taken for one object](group-beyond-the-list-is-one-name.md)
 - [A light group changed how much a mesh light gave](group-changes-mesh-light.md)
 - [A group changed the colour of a mesh light over 10,000 K](group-changes-temperature.md)
 - [A mesh light in a group ignored what was said of its object](grouped-mesh-light-ignores-its-object.md)
@@ -297,7 +302,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A clear light that was a rounding behind a pane was counted twice](light-behind-a-pane-counted-twice.md)
 - [A light cache was a few percent too bright where most paths find no light](light-cache-brightens-past-barred-cells.md)
 - [With a light cache, a room that is lit only through a narrow gap was too dark](light-cache-darkens-a-room-lit-through-a-gap.md)
+- [A path that passed over its cell gained a bounce, and brightened dark places](light-cache-gives-a-path-a-further-bounce.md)
 - [A light cache leaked light through a thin wall](light-cache-leaks-at-a-slanting-wall.md)
+- [A light cache let a trace of light through a pleated wall](light-cache-leaks-faintly-behind-a-pleated-wall.md)
 - [A control that Ferry knows for shapes is dropped on a light](light-drops-controls-of-shapes.md)
 - [A USD light's connections, and the glow of a mesh light's material, were ignored](light-inputs-ignored.md)
 - [Smooth-shaded boxes let daylight into a sealed room](light-leaks-into-sealed-room.md)
@@ -408,6 +415,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md)
 - [A metallic UsdPreviewSurface with an opacity below one became an opaque white mirror](see-through-metal-turns-opaque.md)
+- [A sequence mixed two versions of an asset that was published meanwhile](sequence-mixes-a-resolvers-versions.md)
 - [A sequence mixes two versions of a stage that is saved meanwhile](sequence-mixes-versions-of-its-source.md)
 - [A sequence read all its images again when one that had keys changed](sequence-rereads-images.md)
 - [A save of the shot file in mid-sequence changed the later frames](sequence-rereads-shot.md)
@@ -424,6 +432,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A sequence lost its `shutter` with its file, and long lists took quadratic time](shot-file-is-outlined-again.md)
 - [A shot file that was keyed as a whole lost its lights](shot-keyed-whole.md)
 - [A stand-in for an unseen shape reaches the picture](shot-shows-a-stand-in.md)
+- [A shot's blockers dropped the stage's filters with no word](shots-blockers-drop-the-stages.md)
 - [A mesh light that shrank fiftyfold shone out of its case](shrinking-mesh-light-leaves-its-surface.md)
 - [A shot's `shutter` did nothing if only a grid of velocities moved](shutter-ignores-velocity-grids.md)
 - [One artist's `shutter` changed what a pushed name meant](shutter-moves-name.md)
@@ -595,6 +604,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A new etcd cluster did not form if all its members were killed as they founded it](founding-stops-if-all-are-killed.md)
 - [Frames that waited for a failing store's texture pages held up those that needed none](frames-without-pages-hold-the-farm.md)
 - [A frozen warden kept its member from starting again](frozen-warden-keeps-ports.md)
+- [A full queue refused the later frames of a sequence](full-queue-refuses-a-sequences-later-frames.md)
 - [One disk that garbled its writes hung jobs and pushes](garbling-disk.md)
 - [`ferry generate` got nowhere beside any frame on workers of 128 MB](generate-starves-beside-frames.md)
 - [Workers whose writes to the store hang stop pushes](hanging-puts-stop-pushes.md)
@@ -709,6 +719,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker in a crash loop made frames ten times slower](crash-loop-slows-frames.md)
 - [A worker whose link crawls slows every frame](crawling-worker-slows-every-frame.md)
 - [An EXR that was cropped to a few texels was refused as cut short](cropped-exr-refused.md)
+- [While a standby was cut off from the workers, `verify` and every fetch of an image took over 10 s](cut-standby-delays-every-fetch.md)
 - [A standby that was cut off from etcd served a revoked token for ever](cut-standby-takes-revoked-token.md)
 - [`dailies.py --spp 4` fails](dailies-key-collides.md)
 - [Damage that was found during a scrub did not have the disk verified again](damage-in-mid-scrub.md)
@@ -783,6 +794,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The manual's last resort failed where etcd had a volume of its own](last-resort-needs-a-new-folder.md)
 - [A frame was rendered though its folder did not exist](later-frames-folder-is-not-checked.md)
 - [A name such as `/forest[7]` is refused at frames whose primvars do not set it apart](later-groups-of-instances-stop-a-sequence.md)
+- [`ferry layer` refused every stage that has a shadow catcher](layer-refuses-a-stage-with-a-catcher.md)
 - [A bake with the least `--memory` was refused half-way](least-memory-cannot-sort.md)
 - [A holdout or a link stops a sequence where its object is hidden](leaving-object-stops-sequence.md)
 - [`ferry render` passes its `--memory` for lights, a sky or the denoiser, and refuses some frames that fit](lights-and-denoiser-pass-memory.md)
@@ -825,6 +837,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The page's download of a job that was submitted with `--denoise` lacks that layer](page-download-lacks-the-denoised-layer.md)
 - [The page dropped one of some quick clicks on two jobs](page-drops-a-click-between-two-jobs.md)
 - [The page drops a Pause or a Download that is clicked just after the leader dies](page-drops-clicks-as-the-leader-dies.md)
+- [The farm's page stayed on a cancelled try, and hid a failing store](page-falls-behind-the-farm.md)
 - [The page loses its layer, zoom, exposure and search when the leader changes](page-loses-its-view-to-a-new-leader.md)
 - [The page shows a value under the pointer with too few digits](page-rounds-values-coarsely.md)
 - [The pages said nothing when something was amiss](pages-say-nothing.md)

@@ -17,4 +17,5 @@ It refuses every shader node that feeds a material's output unless the node is k
 
 **Cost.** The add-on visits every instance twice for each frame, and walks the nodes of each material in use.
 
-**Attempts to break it.** The tester who found it ran the eleven scenes again, with five others. Each was like Cycles' picture or was refused by name. Cycles' own film exposure is still ignored.
+**Attempts to break it.** The tester who found it ran the eleven scenes again, with five others. Each was like Cycles' picture or was refused by name. Cycles' own film exposure was ignored, which is [another bug](blender-add-on-drops-secondary-settings.md).
+Another tester rendered three frames from the add-on while a worker and the leader were killed and a worker was paused. They equalled those of a calm farm in every bit, and `ferry verify` passed each job.

@@ -16,4 +16,5 @@ Nobody has checked whether 20354d84 was much quicker with this seed. If it was, 
 
 **Cost.** None.
 
-**Attempts to break it.** None.
+**Attempts to break it.** An independent tester ran the seed with the roles of 0452dc73 in eight timings (`FERRY_SIMULATOR_TIMING` from 0 to 7). All ended in time, so taking the mark off was right, and made the test stricter.
+The farm still crawls: the runs took from 69 to 115 simulated minutes, and the one that first failed was stopped after about 116. So another timing may fail again.

@@ -16,3 +16,5 @@ so its blobs waited for the patrol, which reads 1.25 of them a second while a jo
 **Cost.** A damaged tile now has all of the worker's blobs read once.
 
 **Attempts to break it.** An independent tester damaged a real worker's tiles and one blob of an idle scene, and fetched the image. The blob was whole 2 s after the worker had found the tiles' damage, where it had taken 20 s. Seed 10101 then kept every rule.
+An independent tester damaged all the tile files and 20 of the blobs of a real, idle worker, and fetched the image. The image was exact, and no damaged blob was left after 1.1 s. With 0.2.0 that took 41 s (one run each).
+The two stores cannot keep each other scrubbing, since each counts only new losses.

@@ -16,3 +16,5 @@ Smaller blocks would not have done: even one tile has 48 around it, which fit on
 **Cost.** `ReadTiles` has one more field, so the nodes' protocol is 46.
 
 **Attempts to break it.** An independent tester reports: Frames of 51 to 87 channels, with halves, overscan and groups named like the guides, were denoised on workers of 512 MB with every other channel exact.
+A later tester wrote sequences of passes with denoised light groups, drafts, parts and patterns, while workers and the leader were killed or paused. The workers had 96 to 640 MB, in one run on disks of 100 MB, and in another the outputs filled up.
+In all 60 files the exact channels equalled those of `ferry render`, and the denoised ones were within 0.07% of them on average.

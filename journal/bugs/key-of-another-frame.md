@@ -21,3 +21,5 @@ docs/pipeline.md says.
 
 **Attempts to break it.** An independent review reran the reproductions, which held. A source file got the same id on two farms of different sizes, so
 a retry by file keeps its key. It also sent about 27,000 random and hostile requests to every route, with and without tokens, and no node died.
+A later tester checked cba3b3bd, by which a key is taken again when the scene is named and not its file. The name and a renamed copy of the file each gave the first job, and the name did so after an election too.
+Another seed, limit of bounces, layer or form of file was refused, and so was a refinement's key. That commit does not cover a sequence: its key is refused with exit 2 if the source is given by another name.

@@ -10,7 +10,7 @@
 One rule read the cell's own paths, and so removed dark cells and kept bright ones. And a path that goes on is cut later, in a cell that was trained with more bounces left.
 
 **Fix.** Both rules are gone, and [a bound](light-cache-leaks-at-a-slanting-wall.md) does their job. At 4K, 1% of the flat's lookups are now barred, and its mean went from 1.3% too bright to 0.2% too dark.
-A path that passes a barred cell still gains a bounce. That is 0.2 to 0.3% of the light of `market`: see [the journal](../light-cache.md#thin-walls).
+A path that passes a barred cell still gained a bounce, which was 0.2 to 0.3% of the light of `market`, and is [another bug](light-cache-gives-a-path-a-further-bounce.md).
 
 **Test.** The second reproduction.
 

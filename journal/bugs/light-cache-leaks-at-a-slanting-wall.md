@@ -19,4 +19,4 @@ This needs no knowledge of the wall, so it holds for deep cells too. A black roo
 
 **Attempts to break it.** With only 16,384 paths a dim room was up to 8% too bright. A dark place that is narrower in the view than two patches, or 32 pixels of the training, has only the rule for walls.
 An independent tester's sealed rooms were exactly black behind a pleated wall and a bowed one, and three dim rooms were 0.2 to 5.7% too bright. But [a room that is lit through a gap](light-cache-darkens-a-room-lit-through-a-gap.md) was far too dark.
-Since [the bound stopped reading a cell's own light](light-cache-darkens-a-room-lit-through-a-gap.md), an independent tester has found 0.01% behind a pleated wall, and a room with 1/1000 of the light 7% too bright.
+Since [the bound stopped reading a cell's own light](light-cache-darkens-a-room-lit-through-a-gap.md), an independent tester has found [0.01% behind a pleated wall](light-cache-leaks-faintly-behind-a-pleated-wall.md), and a room with 1/1000 of the light 7% too bright.

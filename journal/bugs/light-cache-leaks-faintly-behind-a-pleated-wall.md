@@ -1,19 +1,24 @@
-# A light cache still lets a trace of light through a pleated wall
+# A light cache let a trace of light through a pleated wall
 
-**Status:** open. **Kind:** wrong answer. **Reproductions:** the test below.
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** the test below.
 
-**How it showed.** A wall of no thickness, in pleats 6 cm deep, stands between a lit room and a sealed one. With `--light-cache on` the sealed room has 0.01% of its neighbour's light. A room that has a thousandth of that light of its own is 7% too bright.
-
-In the test's smaller room it is 0.0005%, and up to 0.19% with a sixteenth of the least training that Ferry chooses.
+**How it showed.** A wall of no thickness, in pleats 6 cm deep, stood between a lit room and a sealed one. With `--light-cache on` the sealed room had 0.01% of its neighbour's light. A room that had a thousandth of that light of its own was 7% too bright.
+In the test's smaller room the leak was 0.0005%. It was 0.002% behind a flat wall at 30 degrees, so the pleats were not the cause.
 
 **Found by.** A tester, after [the fix for a room that is lit under its door](light-cache-darkens-a-room-lit-through-a-gap.md).
 
-**Cause.** Probably this: a cell is now judged by its neighbours alone, so a bright cell among dark ones passes the bound that [closed the larger leak](light-cache-leaks-at-a-slanting-wall.md). Before that fix the same room was exactly black.
+**Cause.** Light leaks in a cell that paths of both rooms have trained. The bound looked for such a cell by the light of its neighbours in its own block. A block may hold only a sliver of the lit room,
+and then the one mixed cell has only black neighbours. So the neighbours' light could not show it, and its own light [must not be asked](light-cache-darkens-a-room-lit-through-a-gap.md).
 
-**Fix.** None yet. Judging a cell by its own light made the room behind a door less than half as bright as it should be, which is far worse. Until then, turn the cache off where a nearly black room lies beside a bright one.
+**Fix.** The bound now asks where a cell's paths came from. Each path brings the mean light that the paths of the eight pixels beside it found, which has nothing of its own luck.
+A place uses no cell for which the mean of that is over 16 times its own light. The rules about neighbours are gone. Seven sealed rooms, behind flat and pleated walls and with trainings down to 16,384 paths, are exactly black,
+where three of them leaked before. Twelve dim rooms, with 1/8 to 1/1000 of the light, are within 1.4%, where they were within 2.4%. The tester's own larger room was not at hand.
 
-**Test.** `test_light_cache.Walls.test_a_sealed_room_is_black_behind_a_pleated_wall`, which is expected to fail.
+**Test.** `test_light_cache.Walls.test_a_sealed_room_is_black_behind_a_pleated_wall`, which failed before, and `render.LightCache.ACellKnowsTheLightAboutItsPathsPixelsAndNotItsOwnLuck`.
 
-**Cost.** None.
+**Cost.** One more sum in each cell of the training. The table's size is as it was. See [the journal](../light-cache.md#where-a-cells-paths-came-from).
 
-**Attempts to break it.** None.
+**Attempts to break it.** By itself the fix left the room that is lit under its door 6% too bright, which showed [another bug](light-cache-gives-a-path-a-further-bounce.md).
+A dark place that is narrower in the view than two patches still has only the rule for walls.
+An independent tester sealed rooms behind two wavy walls, a saw-toothed one and a flat one, at 7 to 80 degrees. The dark room was exactly black in all 20 frames: with trainings of 8,192 and 65,536 paths,
+with `deep` in fog, with the wall as a shadow catcher under a clamp, and seen from inside.

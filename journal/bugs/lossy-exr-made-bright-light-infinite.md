@@ -14,4 +14,4 @@
 
 **Cost.** Such a file keeps no colour above that limit, as the manual says.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** A tester tried radiances up to 10^9 with both lossy compressions, parts, OpenColorIO and denoising. All stayed finite, at 33,376 or less.

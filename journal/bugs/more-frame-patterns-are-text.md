@@ -14,4 +14,4 @@
 
 **Cost.** A name with one of these forms can no longer be written as it stands.
 
-**Attempts to break it.** An independent tester rendered two frames as separate tasks under 35 names. Every form that the manual lists gave each frame its own file. Python's other formats, such as `{frame:0>4}`, `{0:04d}` and `%(frame)04d`, and Deadline's `<STARTFRAME>`, are still text, so tasks that are given one unexpanded share a file.
+**Attempts to break it.** An independent tester rendered two frames as separate tasks under 35 names. Every form that the manual lists gave each frame its own file. Python's other formats, such as `{frame:0>4}`, `{0:04d}` and `%(frame)04d`, and Deadline's `<STARTFRAME>`, were still text, so tasks that were given one unexpanded shared a file. They are now read too, as `base.FramePattern.SoDoPythonsOtherFormatsAndDeadlinesTag` shows.

@@ -8,7 +8,7 @@
 
 **Cause.** Revocations lay outside the records, so neither backups nor workers had them. What a restore keeps was decided by one prefix in the `Restorer`.
 
-**Fix.** The leader writes each as a record, through the history (`stored/revocations.h`), and puts it in the store, where a restore also finds those that are newer than its backup. One table says what a restore does with each kind of record (`stored/record_kinds.cpp`).
+**Fix.** The leader writes each as a record, through the history (`stored/revocations.h`), and puts it in the store, where a restore also finds those that are newer than its backup. One table says what a restore does with each kind of record (`common/record_kinds.cpp`).
 
 **Test.** `simulator.OldState.TokensRevokedBeforeAndAfterABackupStaySoWhenItIsRestored`, `simulator.OldState.ATokenStaysRevokedThoughEtcdAndTheCoordinatorsForget`, `simulator.Restore.EveryKindOfRecordHasItsRule`.
 

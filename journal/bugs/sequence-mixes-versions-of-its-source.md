@@ -15,3 +15,4 @@
 **Cost.** A save stops a sequence that is still being read. Each frame looks at every file that was read so far.
 
 **Attempts to break it.** An independent tester of pictures tried the fixes of that area together, not this one alone.
+A later tester broke it with [a resolver](sequence-mixes-a-resolvers-versions.md).

@@ -41,6 +41,7 @@ class FramePlaceReader {
 
   // Unless it pads with zeros, it is text before a letter, as in 50%denoised and my%20dog.
   bool read_printf() {
+    const bool is_named = take("(frame)");
     const bool pads_with_zeros = next() == '0';
     const size_t width = take_number();
     const bool has_precision = take(".");
@@ -53,7 +54,7 @@ class FramePlaceReader {
     } else {
       return false;
     }
-    return pads_with_zeros || std::isalpha(next()) == 0;
+    return is_named || pads_with_zeros || std::isalpha(next()) == 0;
   }
 
   // Other variables, such as $FPS, start in the same way.
@@ -65,16 +66,22 @@ class FramePlaceReader {
   }
 
   bool read_tag() {
-    if (!take_frame() && !take("FF") && !take("F") && !take("f")) return false;
+    const bool is_deadlines = take("STARTFRAME%") || take("STARTFRAME");
+    if (!is_deadlines && !take_frame() && !take("FF") && !take("F") && !take("f")) return false;
     place_.digits = take_number();
     return take(">");
   }
 
-  // As in Python: {frame}, {frame:04d} and {frame:04}.
+  // As in Python: {frame}, {frame:04d}, {frame:04} and {frame:0>4}. With no name, as in {:04d} and
+  // {0:04d}, it needs a format.
   bool read_field() {
-    if (!take_frame()) return false;
+    const bool is_named = take_frame();
+    if (!is_named) take("0");
     const bool has_a_format = take(":");
+    if (!is_named && !has_a_format) return false;
+    if (has_a_format) take("0>");
     place_.digits = take_number();
+    if (!is_named && place_.digits == 0) return false;
     if (has_a_format) take("d");
     return take("}");
   }

@@ -10,6 +10,7 @@ namespace ferry {
 // them. Any text is a valid pattern, and whatever is not one of these stays as it is:
 //
 //     Four digits        ####   @@@@   %04d   $F4   ${F4}   <F4>   <frame4>   {frame:04d}
+//                        %(frame)04d   {frame:0>4}   {:04d}   {0:04d}   <STARTFRAME%4>
 //     No padding         #      @      %d     $F    ${F}    <F>    <frame>    {frame}
 //                        %g     $FF    <FF>   $N    ${FRAME}
 //     With two decimals  ####.##       %07.2f

@@ -9,6 +9,7 @@
 #include "protocol/terms.h"
 #include "protocol/wire/tile_pixels.h"
 #include "render/image/allowed_attribute.h"
+#include "render/image/deep_image.h"
 #include "render/image/exr.h"
 #include "shading/shot/shot_json.h"
 
@@ -17,6 +18,7 @@ namespace {
 
 constexpr size_t kLanes = 8;
 constexpr size_t kLeastBatch = 8;
+constexpr size_t kMostDeepBatch = 8;  // A deep tile may have 400 KB.
 constexpr int kBandTries = 40;
 constexpr std::chrono::milliseconds kBandPause{250};
 
@@ -45,7 +47,7 @@ pb::ApiResponse ask_for_first_band(FarmClient& farm, uint32_t job) {
 void try_adding_manifest(FarmClient& farm, const pb::JobInfo& job, const FilmParts& parts,
                          Image& image) {
   try {
-    parts.list_objects(object_names_in(FarmBlobSource::read_one(farm, job.index())), image);
+    parts.list_names(FarmBlobSource::read_one(farm, job.index()), image);
   } catch (const BadInput&) {
     // A viewer may read no blob.
     image.attributes.merge(
@@ -76,7 +78,7 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
       image_(image_header(shot_, blob_id(job.scene()))),
       samples_(tiles_.count()) {
   FERRY_ASSERT(outputs.keeps_image || outputs.viewer == nullptr);
-  if (const FilmParts parts(shot_); parts.lists_objects() && outputs.has_manifest)
+  if (const FilmParts parts(shot_); parts.lists_names() && outputs.has_manifest)
     add_manifest(farm, job, parts, image_);
   add_allowed_attribute(job.allowed(), image_);
   image_.attributes.insert(outputs.attributes.begin(), outputs.attributes.end());
@@ -84,6 +86,14 @@ ImageAssembler::ImageAssembler(FarmClient& farm, const pb::JobInfo& job, const O
   if (outputs.keeps_image) image_.allocate();
   if (!outputs.final_exr.empty())
     exr_.emplace(outputs.final_exr, image_, kTileSide, outputs.is_preview);
+  if (shot_.aovs.deep && !outputs.deep_exr.empty())
+    deep_.emplace(outputs.deep_exr, deep_header(image_), kTileSide);
+}
+
+void ImageAssembler::commit_deep_exr() {
+  if (!deep_) return;
+  FERRY_ASSERT(outputs_.is_preview || least_samples() == shot_.samples);
+  deep_->commit();
 }
 
 void ImageAssembler::check_is_its_job(const pb::JobInfo& job) const {
@@ -106,8 +116,8 @@ std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_
     if (is_behind(tile) && !std::ranges::binary_search(lost, tile)) due.push_back(tile);
   }
 
-  const size_t batch =
-      clamp<size_t>(divide_up(due.size(), kLanes), kLeastBatch, kMaxTilesPerRequest);
+  const size_t batch = clamp<size_t>(divide_up(due.size(), kLanes), kLeastBatch,
+                                     shot_.aovs.deep ? kMostDeepBatch : kMaxTilesPerRequest);
   std::vector<std::string> refusals(divide_up(due.size(), batch));
   side_by_side(refusals.size(), kLanes, [&](size_t index) {
     const auto asked =
@@ -195,7 +205,10 @@ void ImageAssembler::take(const pb::TilePixels& pixels, std::span<const uint32_t
     return;
   }
   const ByteView data = bytes_of(pixels.data());
-  if (exr_ && (outputs_.is_preview || pixels.samples() == shot_.samples)) exr_->add(tile, data);
+  if (outputs_.is_preview || pixels.samples() == shot_.samples) {
+    if (exr_) exr_->add(tile, data);
+    if (deep_) deep_->add(tile, bytes_of(pixels.deep()));
+  }
   if (on_final_tile && pixels.samples() == shot_.samples) on_final_tile(tile, data);
   if (outputs_.keeps_image) decompress_exr_tile(data, tiles_.rect(tile), image_);
   if (pixels.samples() == shot_.samples) check_darkness(tile, data);

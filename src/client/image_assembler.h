@@ -15,6 +15,7 @@ class ImageAssembler {
   struct Outputs {
     // Each tile goes into this EXR file as soon as it is final, still compressed.
     std::string final_exr;
+    std::string deep_exr;  // The file for the deep image, if the shot has one.
     bool keeps_image = true;
     Viewer* viewer = nullptr;  // It is shown each tile, and needs the image to be kept.
     bool has_manifest = true;  // A Cryptomatte's, which takes a download of the scene's index.
@@ -37,6 +38,8 @@ class ImageAssembler {
   void check_is_its_job(const pb::JobInfo& job) const;
   // Makes `final_exr` appear. Every tile must be final, unless it is a preview.
   void commit_exr() { exr_->commit(); }
+  // The same for `deep_exr`. It does nothing if there is no such file to write.
+  void commit_deep_exr();
 
   const Shot& shot() const { return shot_; }
   // Its channels are empty unless the image is kept.
@@ -64,6 +67,7 @@ class ImageAssembler {
   Image image_;
   DarknessCheck darkness_{shot_};
   std::optional<ArrivingExr> exr_;
+  std::optional<ArrivingExr> deep_;
   std::vector<uint32_t> samples_;  // Of each tile that has been taken.
   FarmClient::Clock::time_point next_refresh_;
   bool has_shown_pilot_ = false;

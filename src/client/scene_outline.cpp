@@ -21,8 +21,8 @@ std::optional<SceneOutline> SceneOutline::look_up(FarmClient& farm, const std::s
   if (scene != info.id()) outline.name = info.name();
   for (const pb::SceneInfo::Shot& shot : info.shots())
     outline.shots.push_back({shot.name(), shot.json()});
-  for (const std::string& name : info.materials()) outline.names.materials.add(name);
-  for (const std::string& name : info.objects()) outline.names.objects.add(name);
+  for (const std::string& name : info.materials()) outline.names.materials.add_entry(name);
+  for (const std::string& name : info.objects()) outline.names.objects.add_entry(name);
   return outline;
 }
 

@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.h"
 
 #include "coordinator/common/rounds.h"
+#include "coordinator/invariants.h"
 #include "coordinator/leader.h"
 #include "coordinator/released/records.h"
 #include "coordinator/released/version_bar.h"
@@ -133,6 +134,10 @@ void Coordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
 
 void Coordinator::read_probe(std::function<void(std::string_view)> done) {
   store_->read_probe(std::move(done));
+}
+
+void Coordinator::check(Invariants& invariants) const {
+  if (leader_) invariants.check(*leader_);
 }
 
 pb::ApiResponse Coordinator::describe_self() const {

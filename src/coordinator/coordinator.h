@@ -12,6 +12,7 @@ namespace ferry {
 
 class Election;
 class Endpoint;
+class Invariants;
 class Leader;
 class OverlookedLeader;
 class Restorer;
@@ -33,6 +34,8 @@ class Coordinator {
   void handle(pb::ApiRequest request, Reply::Answer answer);
   // As StoreTrial::read_probe does. Call it on the loop.
   void read_probe(std::function<void(std::string_view)> done);
+  // Checks its leader, if it has one. Call it between the callbacks of the loop.
+  void check(Invariants& invariants) const;
 
  private:
   void hear_orphan(const Address& worker, const pb::Heartbeat& heartbeat);

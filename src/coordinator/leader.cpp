@@ -103,7 +103,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
   }
   Election::Writes farm = {{FarmState::kKey, context_.farm.serialized()}};
   context_.numbers.record_the_early(farm);
-  election.write(std::move(farm), [this] { farm_recorded_ = true; });
+  context_.history.write(std::move(farm), [this] { farm_recorded_ = true; });
   runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
 }
 
@@ -206,7 +206,7 @@ bool Leader::adopt_own_kernel() {
   if (!settled_ || context_.runtime.now() - last_staffed_ < kTimeToMissTheOldWorkers) return false;
   context_.runtime.warn("no worker has the farm's kernel, so the farm adopts this coordinator's");
   context_.farm.adopt_kernel(context_.options.kernel);
-  context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
+  context_.save_farm();
   board_.review_all();  // No plan may tell a new worker to trace an old job.
   return true;
 }

@@ -33,6 +33,8 @@ class Leader {
   const std::string& store_location() const { return context_.farm.store(); }
 
  private:
+  friend class Invariants;
+
   void load_jobs();
   bool is_of_another_farm(const pb::Heartbeat& heartbeat) const;
   // A plan that only says who sends it, and to which process.

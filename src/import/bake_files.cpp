@@ -111,6 +111,7 @@ void check_import_options(const fs::path& scene, const ImportOptions& options) {
     if (!options.variants.empty()) refuse("--variant", "the file of a USD stage");
     if (!options.passes.empty()) refuse("--pass", "the file of a USD stage");
     if (!options.settings.empty()) refuse("--settings", "the file of a USD stage");
+    if (!options.layers.empty()) refuse("--bake-layers", "the file of a USD stage");
   }
   if ((format == nullptr || format->import != import_gltf) && !options.animation.empty())
     refuse("--animation", "a glTF file");
@@ -222,6 +223,7 @@ void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings, bool is
   scene.allowed = warnings_.unsupported_counts();
   shots_.at(0).roster.add_to(scene);
   scene.nests_glass = shots_[0].nests_glass;
+  if (!is_draft) scene.layers = shots_[0].layers;
   for (size_t i = 0; i < shot_names_.size(); ++i) {
     const fs::path& file = files_[min(i, files_.size() - 1)];
     ImportedShot imported = shots_.at(i);

@@ -9,6 +9,7 @@
 #include "base/system/file_versions.h"
 #include "import/roster.h"
 #include "import/warnings.h"
+#include "scene/baked_layers.h"
 #include "shading/shot/shot.h"
 
 // What the readers of all source formats have in common.
@@ -36,6 +37,11 @@ struct ImportOptions {
   // Each is the name or the path of one of a stage's RenderPass prims, and gives a shot.
   std::vector<std::string> passes;
   std::string settings;  // Likewise, of a RenderSettings prim.
+  // What to bake for the layers of an image, as `layers_to_bake` names it, besides what a stage's
+  // own settings need. There is none by default, since it takes room. Those of the second list are
+  // only wanted, so any format may be given them. See journal/matte-and-primvar-layers.md.
+  std::vector<std::string> layers;
+  std::vector<std::string> mattes_of_shot;
 
   bool has_shutter_of(const ImportOptions& other) const {
     return shutter == other.shutter && needs_vectors == other.needs_vectors &&
@@ -65,6 +71,7 @@ struct ImportedShot {
   uint64_t units = 0;
   uint64_t units_read = 0;
   std::vector<std::string> products;       // The files that a stage's render settings name.
+  BakedLayers layers;                      // Of the scene, so only the first pass has them.
   std::vector<ImportedShot> later_passes;  // One for each of the `passes` after the first.
 };
 

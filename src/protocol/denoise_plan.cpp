@@ -21,7 +21,8 @@ std::vector<std::pair<std::string, size_t>> layers_of_light(const FilmLayout& fi
   std::vector<std::pair<std::string, size_t>> layers;
   for (size_t place = 0; place < film.channels().size(); ++place) {
     const FilmLayout::Channel& channel = film.channels()[place];
-    if (channel.name.ends_with(".R") && channel.name != "albedo.R")
+    if (channel.name.ends_with(".R") && channel.name != "albedo.R" &&
+        channel.source != FilmLayout::Channel::Source::kShadowCatcher)
       layers.emplace_back(channel.name.substr(0, channel.name.size() - 2), place);
   }
   return layers;

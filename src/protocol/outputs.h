@@ -35,6 +35,7 @@ class Outputs {
     std::string path;
     BlobId recipe;  // A hash of all that the file's pixels depend on.
     std::optional<pb::Denoising> denoising;
+    std::string bare_shot;  // It says whether a deep file goes beside this one.
   };
   struct Answer {
     bool is_there = false;  // The file is that very image, whole, and on the disk.

@@ -24,6 +24,17 @@ inline ShadowRay with_small_credit(ShadowRay shadow) {
   return shadow;
 }
 
+// Casts a camera ray that has ended on a shadow catcher twice more, and counts it. Returns the
+// credit that the two rays take.
+[[gnu::noinline]] uint32_t launch_caught(const Frame& frame, PathRay path, RaySink auto& sink) {
+  sink.add_light(path.key.pixel, {.color = Rgb::gray(1), .caught = Caught::kCount});
+  for (const Caught caught : {Caught::kInScene, Caught::kInPlate}) {
+    path.caught = caught;
+    sink.launch(path);
+  }
+  return 2 * frame.credit.parts_of(path);
+}
+
 // For a landing that has been shaded, and lacked no page.
 void advance(const Frame& frame, const Landing& landing, RaySink auto&& sink) {
   const Pixel pixel = landing.path->key.pixel;
@@ -37,7 +48,8 @@ void advance(const Frame& frame, const Landing& landing, RaySink auto&& sink) {
     return sink.launch(indirect);
   }
   const bool gives_light = scatter.light.color != Rgb{};
-  const uint32_t held = frame.credit.parts_of(*landing.path);
+  uint32_t held = frame.credit.parts_of(*landing.path);
+  if (scatter.is_caught) held -= launch_caught(frame, *landing.path, sink);
   const uint32_t passed_on = scatter.next ? frame.credit.parts_of(*scatter.next) : 0;
   // Light that went home without credit could arrive after its pixel was taken to be complete.
   const size_t reserved = passed_on + (gives_light || scatter.first_hit ? 1 : 0);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "base/sampling/sampler.h"
+#include "render/asked_details.h"
 #include "render/film/film.h"
 #include "render/film/indirect_clamp.h"
 #include "render/path/credit.h"
@@ -105,6 +106,7 @@ struct Frame {
   Shot shot;
   AnchorGrid grid = core->grid;
   FilmLayout film;
+  AskedDetails details{shot.aovs, scene->layers()};
   IndirectClamp clamp{shot};
   ColorConversion colors{shot};
   Camera camera;
@@ -117,6 +119,7 @@ struct Frame {
   std::shared_ptr<const CellGrid> cells;  // Of that, or of the cache that this frame trains.
   bool has_fine_rays = grid.is_wide();
   bool has_media = media.dim();
+  bool catches_shadows = shot.catches_shadows();
   bool nests_glass = shot.nested_glass.value_or(scene->nests_glass());
   // Whether any of the scene's primitives reads RayTraits.
   bool has_ray_traits = scene->has_motion() || scene->counts().bricks > 0;

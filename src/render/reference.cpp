@@ -15,6 +15,8 @@
 #include "render/cache/training.h"
 #include "render/film/tile_grid.h"
 #include "render/image/allowed_attribute.h"
+#include "render/image/arriving_exr.h"
+#include "render/image/deep_image.h"
 #include "render/image/exr.h"
 
 namespace ferry {
@@ -25,7 +27,8 @@ constexpr uint64_t kPathsPerTile = 16384;
 constexpr uint32_t kPathsPerRun = 32;
 // The allowance for code that has not run yet, and for the threads' stacks, tiles and heaps.
 constexpr uint64_t kUncountedMemory = 12 * kMegabyte;
-constexpr uint64_t kWaveMemory = kMegabyte;  // Each thread has one wave of rays.
+constexpr uint64_t kWaveMemory = kMegabyte;          // Each thread has one wave of rays.
+constexpr uint64_t kDeepTileMemory = 2 * kMegabyte;  // To develop and compress one.
 constexpr uint64_t kLeastCaches = 6 * kMegabyte;
 constexpr uint64_t kMostCellBytes = 512 * kMegabyte;  // For the sums of a light cache's training.
 // Those allowances are ample for a small frame, so one that needs under this is never refused.
@@ -87,6 +90,19 @@ uint64_t two_largest_regions(const SceneIndex& scene) {
 
 uint64_t wave_bytes() { return tbb::this_task_arena::max_concurrency() * kWaveMemory; }
 
+uint32_t tile_side(uint32_t samples, uint64_t most_paths) {
+  uint32_t side = 32;
+  while (side > 1 && uint64_t{side} * side * samples > most_paths) side /= 2;
+  return side;
+}
+
+uint64_t deep_bytes(const Shot& shot, const ReferenceOptions& options, int threads) {
+  if (!shot.aovs.deep || !options.spares_for_an_exr) return 0;
+  return threads * kDeepTileMemory + ArrivingExr::most_bytes(deep_header(image_header(shot, {})),
+                                                             tile_side(shot.samples, kPathsPerTile),
+                                                             threads);
+}
+
 uint64_t writing_bytes(const Shot& shot, const ReferenceOptions& options, int threads) {
   return options.spares_for_an_exr ? exr_writing_bytes(image_header(shot, {}), threads) : 0;
 }
@@ -94,7 +110,7 @@ uint64_t writing_bytes(const Shot& shot, const ReferenceOptions& options, int th
 // What a render takes besides its caches, its image and what is resident before it begins.
 uint64_t working_bytes(const Shot& shot, const ReferenceOptions& options, int threads) {
   return kUncountedMemory + max(threads * kWaveMemory, writing_bytes(shot, options, threads)) +
-         options.spare_a_pixel * shot.window().area();
+         options.spare_a_pixel * shot.window().area() + deep_bytes(shot, options, threads);
 }
 
 // However little is left, the render goes on: a cache that is too small only costs time.
@@ -126,12 +142,6 @@ double loading_seconds() {
          seconds[static_cast<size_t>(Activity::kPaging)];
 }
 
-uint32_t tile_side(uint32_t samples, uint64_t most_paths) {
-  uint32_t side = 32;
-  while (side > 1 && uint64_t{side} * side * samples > most_paths) side /= 2;
-  return side;
-}
-
 }  // namespace
 
 // Each thread holds its rays, and regions that the cache may have evicted.
@@ -150,8 +160,9 @@ void Reference::require_room_for(const Shot& shot, uint64_t loading_peak, uint64
   const int threads = tbb::this_task_arena::max_concurrency();
   const uint64_t of_threads =
       max(wave_bytes(), min(writing_bytes(shot, options_, threads), 2 * image));
-  const uint64_t least =
-      image + max(max(of_threads / 2, options_.spare_a_pixel * pixels / 10 * 9), finishing);
+  const uint64_t least = image + max(max(of_threads / 2 + deep_bytes(shot, options_, 1),
+                                         options_.spare_a_pixel * pixels / 10 * 9),
+                                     finishing);
   leave_room(least);
   const uint64_t resident = resident_bytes();
   if (max(loading_peak, resident + least) <= max(options_.memory, kSmallFrameMemory)) return;
@@ -165,6 +176,8 @@ void Reference::require_room_for(const Shot& shot, uint64_t loading_peak, uint64
   uint64_t needed = options_.memory;
   while (needed_with(needed + needed / 50) > needed) needed = needed_with(needed + needed / 50);
   std::string parts = fmt::format("its image takes {}", format_size(image));
+  if (const uint64_t deep = deep_bytes(shot, options_, threads); deep > 0)
+    parts += fmt::format(", writing its deep image {}", format_size(deep));
   if (finishing > 0) parts += fmt::format(", the denoiser {}", format_size(finishing));
   if (const uint64_t loaded = max(loading_peak, resident); loaded > kSmallFrameMemory)
     parts += fmt::format(", loading its lights, their images and the scene's index {}",
@@ -218,10 +231,11 @@ TrainedCache Reference::train(const Frame& training,
   return trained;
 }
 
-ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
+ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile,
+                                  const std::string& deep_exr) {
   const Shot& shot = frame.shot;
   ReferenceResult result{blank_image(shot, frame.scene->id())};
-  frame.film.parts().list_objects(frame.scene->names().objects, result.image);
+  frame.film.parts().list_names(frame.scene->blob(), result.image);
   add_allowed_attribute(allowed_in(frame.scene->allowed(), frame.shot.lacks_motion), result.image);
   if (!regions_) make_caches(frame);
 
@@ -229,7 +243,10 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
   const double cpu_at_start = cpu_seconds_used();
   const double loading_at_start = loading_seconds();
 
-  const TileGrid grid(shot.window(), tile_side(shot.samples, kPathsPerTile));
+  const uint32_t side = tile_side(shot.samples, kPathsPerTile);
+  const TileGrid grid(shot.window(), side);
+  std::optional<ArrivingExr> deep;
+  if (shot.aovs.deep && !deep_exr.empty()) deep.emplace(deep_exr, deep_header(result.image), side);
   tbb::enumerable_thread_specific<LocalTracer> tracers(std::cref(frame), std::cref(blobs_),
                                                        std::ref(*regions_), std::ref(*pages_),
                                                        options_.merging);
@@ -241,9 +258,11 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
       [&](uint32_t) {
         sample_this_thread();
         const ScopedActivity doing(Activity::kTracing);
-        TileSums tile(grid.rect(next_tile++), frame.film);
+        const uint32_t number = next_tile++;
+        TileSums tile(grid.rect(number), frame.film);
         tracers.local().add_samples(0, shot.samples, tile);
         develop(frame.film, tile, shot.samples, result.image);
+        if (deep) deep->add(number, compress_exr_tile(deep_tile(frame.film, tile, shot.samples)));
         const uint64_t done = paths_done += tile.rect().area() * shot.samples;
         if (on_tile) on_tile(result.image, tile.rect(), done);
       },
@@ -254,12 +273,13 @@ ReferenceResult Reference::render(const Frame& frame, const OnTile& on_tile) {
       std::chrono::duration<double>(std::chrono::steady_clock::now() - start).count();
   result.tracing_cpu_seconds = cpu_seconds_used() - cpu_at_start;
   result.loading_cpu_seconds = loading_seconds() - loading_at_start;
+  if (deep) deep->commit();
   return result;
 }
 
 std::vector<Image> Reference::render_crops(const Frame& frame, std::span<const PixelRect> crops,
                                            const std::function<void(double)>& on_progress) {
-  const Image header = image_header(frame.shot, frame.scene->id());
+  const Image header = header_of_both(frame.shot, frame.scene->id());
   std::vector<Image> images;
   for (const PixelRect& crop : crops) images.push_back(header.blank(crop));
   trace_crops(frame, crops, on_progress, [&](size_t crop, const TileSums& sums) {

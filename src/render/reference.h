@@ -57,9 +57,13 @@ class Reference {
   // Traces the frame of a `training_shot`, and returns the table of its light cache. `on_progress`
   // gets the share that is done, from any thread.
   TrainedCache train(const Frame& training, const std::function<void(double)>& on_progress = {});
-  ReferenceResult render(const Frame& frame, const OnTile& on_tile = {});
-  // One image for each rectangle. The work is cut finely, so that a few small crops can occupy
-  // many threads while they wait for a slow BlobSource. `on_progress` gets the share that is done.
+  // If the shot has a deep image and `deep_exr` is not empty, it also writes that file, since the
+  // image is too large to return.
+  ReferenceResult render(const Frame& frame, const OnTile& on_tile = {},
+                         const std::string& deep_exr = {});
+  // One image for each rectangle, with any deep channels. The work is cut finely, so that a few
+  // small crops can occupy many threads while they wait for a slow BlobSource. `on_progress` gets
+  // the share that is done.
   std::vector<Image> render_crops(const Frame& frame, std::span<const PixelRect> crops,
                                   const std::function<void(double)>& on_progress);
   // The same, but gives the sums of each small part of a crop to `on_part`, from any thread.

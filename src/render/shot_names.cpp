@@ -2,15 +2,17 @@
 
 #include <algorithm>
 
+#include "render/asked_details.h"
 #include "render/cast/object_rules.h"
 #include "scene/object_finder.h"
+#include "shading/shot/primvar_layers.h"
 
 namespace ferry {
 
 bool has_names(const Shot& shot) {
   const auto is_linked = [](const Light& light) { return light.illuminates || light.shadowed_by; };
   return !shot.objects.empty() || !shot.emitters.empty() || !shot.materials.empty() ||
-         std::ranges::any_of(shot.lights, is_linked);
+         std::ranges::any_of(shot.lights, is_linked) || !layers_to_bake(shot.aovs).empty();
 }
 
 void check_names(const Shot& shot, const SceneNames& names) {
@@ -18,6 +20,11 @@ void check_names(const Shot& shot, const SceneNames& names) {
                                     ColorConversion(shot));
   const ObjectRules rules(shot, names.objects, materials);
   baked_glows(shot, names.objects);
+}
+
+void check_names(const Shot& shot, const SceneIndex& scene) {
+  check_names(shot, scene.names());
+  const AskedDetails details(shot.aovs, scene.layers());
 }
 
 BakedGlows baked_glows(const Shot& shot, const NameList& objects) {

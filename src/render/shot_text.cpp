@@ -45,7 +45,8 @@ bool has_other_than_zero(const Json& json) {
 bool states_motion(const Json& record) { return has_other_than_zero(member(record, "motion")); }
 
 bool changes_the_fog(const ObjectSetting& setting) {
-  return (setting.visible || setting.visible_to_camera || setting.holdout) &&
+  return (setting.visible || setting.visible_to_camera || setting.holdout ||
+          setting.shadow_catcher) &&
          NamePattern(setting.name).matches(kNameOfFog);
 }
 
@@ -125,6 +126,8 @@ LaidShot ShotText::lay_over_shot(Shot below, const Laying& laying) const {
       laid.origins.push_back({.item = item});
   }
   check_shutter(laying, below, laid.shot);
+  if (!is_complete() && std::ranges::any_of(laid.shot.objects, &ObjectSetting::makes_catchers))
+    laid.shot.aovs.shadow_catcher = true;
   refuse_shown_stand_ins(below, laid.shot, source_);
   refuse_controls_in_fog(below, laid.shot, source_);
   if (was_baked_with_drifts(below)) laid.shot.shutter_range = below.shutter_range;
@@ -203,12 +206,11 @@ bool ShotText::blurs_by_hand() const {
          std::any_of(lights.begin(), lights.end(), states_motion);
 }
 
-bool ShotText::asks_for_vectors(std::optional<double> frame) const {
+bool ShotText::asks_for(std::string_view layer, std::optional<double> frame) const {
   const Place place(source_);
   const Json aovs =
       at_frame(member(outline(), "aovs"), frame.value_or(kBeforeAnyKey), place / "aovs");
-  return std::any_of(aovs.begin(), aovs.end(),
-                     [](const Json& item) { return item == "motion" || item == "closest_motion"; });
+  return std::any_of(aovs.begin(), aovs.end(), [&](const Json& item) { return item == layer; });
 }
 
 std::optional<double> ShotText::shutter_at(std::optional<double> frame) const {

@@ -71,7 +71,7 @@ class ShotText {
   bool has_moves() const;
   // Whether it blurs by a `motion` that it states, with no shutter of its own or of a source's.
   bool blurs_by_hand() const;
-  bool asks_for_vectors(std::optional<double> frame) const;
+  bool asks_for(std::string_view layer, std::optional<double> frame) const;
   // Its own `shutter`, if it has one that is in range.
   std::optional<double> shutter_at(std::optional<double> frame) const;
   std::vector<std::string> source_choices() const;

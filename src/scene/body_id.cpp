@@ -9,8 +9,8 @@ namespace ferry {
 // It binds every section, so that a new one stops the build.
 BlobId body_id(const SceneIndex& scene) {
   const auto& [regions, assets, companions, lights, map, names, origin, bounds, grid, counts, shots,
-               hull, light_anchors, allowed, has_motion, light_motions, lasting_hull, nests_glass] =
-      scene.sections();
+               hull, light_anchors, allowed, has_motion, light_motions, lasting_hull, nests_glass,
+               layers] = scene.sections();
   BlobHasher hasher;
   const auto add = [&]<typename T>(std::span<const T> section) {
     hasher.add(bytes_of(BlobId::of(bytes_of(section)).hex()));
@@ -33,7 +33,7 @@ BlobId body_id(const SceneIndex& scene) {
   add_all(regions, std::span(std::as_const(others)), std::span(std::as_const(keys)), lights,
           map.trees, map.nodes, map.items, ByteView(all_names), one(origin), one(bounds), one(grid),
           one(counts), hull, light_anchors, allowed, has_motion, light_motions, lasting_hull,
-          nests_glass);
+          nests_glass, layers.source_text, layers.assets, layers.instances);
   return hasher.id();
 }
 

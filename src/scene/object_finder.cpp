@@ -46,9 +46,9 @@ std::vector<std::string> ObjectFinder::in_scene(const NamePattern& pattern, std:
   }
   if (names_.may_omit(prefix)) {
     throw BadInput(
-        "\"{:.80}\" in \"{}\" may match {}s that the scene does not list by name, since it "
-        "lists only the first {} names of up to {} bytes; give their whole names, which always "
-        "work",
+        "\"{:.80}\" in \"{}\" is no whole name, and may match {}s that the scene does not list by "
+        "name, since it lists only the first {} names of up to {} bytes; give their whole names, "
+        "which always work",
         text, key, kind_, NameList::kMost, NameList::kLongest);
   }
   std::vector<std::string> found;

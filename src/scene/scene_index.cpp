@@ -129,6 +129,7 @@ void read_sections(SectionReader& reader, SceneIndex::Sections& index) {
   reader.read_optional(index.light_motions);
   reader.read_optional(index.lasting_hull);
   reader.read_optional(index.nests_glass);
+  index.layers.read(reader);
   reader.require_end();
 }
 
@@ -164,6 +165,7 @@ Bytes encode_index(SceneDescription scene) {
   if (scene.lasting_hull == whole.hull) scene.lasting_hull.clear();
   writer.add_optional(bytes_of(scene.lasting_hull));
   writer.add_optional(Bytes(scene.nests_glass ? 1 : 0, 1));
+  scene.layers.write(writer);
   return std::move(writer).finish();
 }
 
@@ -221,13 +223,23 @@ std::string_view index_tag_for(ByteView start) {
   return released::index_tag_of(start).value_or(kIndexTag);
 }
 
-NameList object_names_in(ByteView index) {
-  // The regions, assets, companions and lights, three of the map's, and the materials' names.
-  constexpr int kSectionsBefore = 8;
+NameList names_in(ByteView index, NameKind kind) {
+  if (kind == NameKind::kAsset || kind == NameKind::kInstance) {
+    SectionReader reader(index, "the scene's index");
+    SceneIndex::Sections all;
+    read_sections(reader, all);
+    NameList names;
+    for (const std::string_view name : StoredLayers::texts_in(
+             kind == NameKind::kAsset ? all.layers.asset_names : all.layers.instance_names))
+      names.add(name);
+    return names;
+  }
+  // The regions, assets, companions and lights, and three of the map's. The materials come first.
+  const int sections_before = kind == NameKind::kMaterial ? 7 : 8;
   std::string tag(kIndexTag);
   if (index.size() >= tag.size()) tag.back() = static_cast<char>(index[tag.size() - 1]);
   SectionReader reader(index, tag, "the scene's index");
-  for (int section = 0; section < kSectionsBefore; ++section) reader.next_bytes();
+  for (int section = 0; section < sections_before; ++section) reader.next_bytes();
   return NameList(reader);
 }
 

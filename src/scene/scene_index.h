@@ -1,6 +1,7 @@
 #pragma once
 
 #include "geometry/anchor_grid.h"
+#include "scene/baked_layers.h"
 #include "scene/scene_map.h"
 #include "scene/scene_part.h"
 #include "shading/lights/moving_rows.h"
@@ -27,6 +28,7 @@ struct SceneDescription {
   // If it has motion: the bounds of the world as the shutter opens. They are not stored.
   Box opening_bounds;
   bool nests_glass = false;  // As in SceneIndex.
+  BakedLayers layers;
 };
 
 // Builds the map. A scene's id is the id of this blob.
@@ -68,6 +70,7 @@ class SceneIndex {
     std::span<const RowMotion> light_motions;
     std::span<const Vec3d> lasting_hull;
     std::span<const uint8_t> nests_glass;  // One byte if so, and else none.
+    StoredLayers layers;
   };
 
   SceneIndex(Bytes blob, const std::string& name);
@@ -100,6 +103,7 @@ class SceneIndex {
   bool nests_glass() const { return !stored_.nests_glass.empty(); }
   std::span<const NamedShot> shots() const { return stored_.shots; }
   const SceneNames& names() const { return stored_.names; }
+  const StoredLayers& layers() const { return stored_.layers; }
   std::string_view allowed() const { return {stored_.allowed.data(), stored_.allowed.size()}; }
 
   std::span<const RegionRecord> regions() const { return stored_.regions; }
@@ -138,8 +142,8 @@ class SceneIndex {
 // those begin with the same three sections.
 std::string_view index_tag_for(ByteView start);
 
-// Reads only the objects' names, from an index of any version. Finished Cryptomattes need them
-// after an upgrade, so every format keeps them in the same section. Throws BadInput.
-NameList object_names_in(ByteView index);
+// Reads only the names for a Cryptomatte. Finished images need them after an upgrade, so every
+// format keeps those of materials and objects in the same sections. Throws BadInput.
+NameList names_in(ByteView index, NameKind kind);
 
 }  // namespace ferry

@@ -13,16 +13,23 @@ namespace ferry {
 // list is for people and for wildcards. Every node has it, so it leaves out long names, and all
 // names past a limit. Which ones are left out does not depend on the order in which they were
 // added.
+//
+// Of the names that it leaves out it keeps *prints*, by which a path of a group, or a misspelt one,
+// is told from an object's. If those are too many it keeps the prints of the shallowest paths,
+// since a group is shallower than all that is in it. Scenes up to 0.2.0 have none.
 class NameList {
  public:
   static constexpr size_t kMost = 8192;
   static constexpr size_t kLongest = 127;
+  static constexpr size_t kMostPrints = 65536;
 
   NameList() = default;
   explicit NameList(SectionReader& reader);
   void write(SectionWriter& writer) const;
 
   void add(std::string_view name);
+  // Makes a copy from another list's `entries`. It has no prints.
+  void add_entry(std::string_view entry);
   void join(const NameList& other);
 
   const std::set<std::string, std::less<>>& all() const { return names_; }
@@ -30,13 +37,20 @@ class NameList {
   bool may_have(std::string_view name) const;
   // False only if `all` has every name of the scene that starts with the prefix.
   bool may_omit(std::string_view prefix) const;
-  // Adding these to an empty list makes a copy of this one.
   std::vector<std::string_view> entries() const;
 
  private:
+  void list(std::string_view name);
+  void add_print(std::string_view name);
+  bool may_be_left_out(std::string_view name) const;
+  bool leaves_any_out() const { return names_.size() == kMost || !long_ends_.empty(); }
+
   std::set<std::string, std::less<>> names_;
   // The starts of the first and the last of the names that are too long.
   std::set<std::string, std::less<>> long_ends_;
+  // In order. They are of every long name, and of all from the last of a full list on.
+  std::vector<uint64_t> prints_;
+  bool lacks_prints_ = false;
 };
 
 struct SceneNames {

@@ -7,6 +7,7 @@
 #include "base/math/math.h"
 #include "simulator/hoarder.h"
 #include "simulator/janitor.h"
+#include "simulator/leader_inspector.h"
 #include "simulator/outputs.h"
 
 namespace ferry::simulator {
@@ -95,6 +96,8 @@ void Farm::start(Machine& machine) {
     if (outputs) options.outputs = std::make_shared<SimulatedOutputs>(*outputs, node);
     configure(options);
     node.coordinator.emplace(std::move(options), node.process, node.transport, node.metadata);
+    // Some invariants hold only among workers that keep to the protocol.
+    if (!hears_lies) inspect_leader(node.process, *node.coordinator);
     return;
   }
   WorkerOptions options{machine.name,   machine.domain,           {},

@@ -156,6 +156,22 @@ void Lighter::consider(const pb::JobInfo& job) {
   if (const std::optional<uint32_t> frame = frame_with_lost_blobs()) {
     pose_.reset();
     hold_pose_of(*frame);
+  } else {
+    send_lost_images();
+  }
+}
+
+// The farm asks for a shot to be submitted again if it has lost every copy of the shot's image.
+// This makes only the uploads. A real client needs a second sequence for those, and so a place in
+// the queue: see journal/bugs/repeated-sequence-sends-no-lost-image.md.
+void Lighter::send_lost_images() {
+  images_ = {};
+  for (const pb::FrameRun& run : seen_.sequence().strip()) {
+    if (run.job() != 0) plan_.shot(run.first(), images_);
+  }
+  for (const auto& [id, image] : images_.all()) {
+    if (!farm_.is_recoverable(Ledger::blob(id)))
+      *wanted_.emplace_back().mutable_blob() = blob_ref(id, image.size());
   }
 }
 

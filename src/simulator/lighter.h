@@ -41,6 +41,7 @@ class Lighter {
   void hear(const Exchange& exchange);
   void consider(const pb::JobInfo& job);
   std::optional<uint32_t> frame_with_lost_blobs() const;
+  void send_lost_images();
 
   Timeline& timeline_;
   Farm& farm_;

@@ -38,8 +38,11 @@ void Process::after(Duration delay, Task task) {
 }
 
 void Process::post(Duration delay, Task task) {
-  timeline_.after(
-      delay, lifetime_.guard([this, task = std::move(task)]() mutable { run(std::move(task)); }));
+  timeline_.after(delay, lifetime_.guard([this, task = std::move(task)]() mutable {
+    if (inspect_ && timeline_.events() >= next_inspection_)
+      next_inspection_ = timeline_.events() + inspect_();
+    run(std::move(task));
+  }));
 }
 
 void Process::run(Task task) {

@@ -58,6 +58,10 @@ class Process final : public Runtime {
   // Keeps the loop busy for as long as a message of this size would.
   void handle_message(size_t bytes);
 
+  // Has `inspect` called now and then, between the process's callbacks. It returns how many of the
+  // timeline's events are to pass before the next call. It adds no event, so the trace is the same.
+  void set_inspector(std::function<uint64_t()> inspect) { inspect_ = std::move(inspect); }
+
   // Its clock goes on, and it notices nothing.
   void pause();
   void resume();
@@ -96,6 +100,8 @@ class Process final : public Runtime {
   Time loop_free_{};
   Duration taken_by_loop_{};  // From the compute threads, and not yet added to any of their tasks.
   std::optional<Duration> spent_;
+  std::function<uint64_t()> inspect_;
+  uint64_t next_inspection_ = 0;  // A count of events.
   Lifetime lifetime_;
 };
 

@@ -46,6 +46,15 @@ TEST(FramePattern, FarmManagersAndScriptsFormsGiveItToo) {
     EXPECT_FALSE(FramePattern(name).has_place()) << name;
 }
 
+TEST(FramePattern, SoDoPythonsOtherFormatsAndDeadlinesTag) {
+  for (const char* place : {"{frame:0>4}", "{0:04d}", "{:04}", "%(frame)04d", "<STARTFRAME%4>"})
+    EXPECT_EQ(names_at(place, {7}), "f_0007.e ") << place;
+  for (const char* place : {"%(frame)d", "<STARTFRAME>"})
+    EXPECT_EQ(names_at(place, {7}), "f_7.e ") << place;
+  for (const char* name : {"{0}", "{:}", "{0:}", "%(name)d", "<START>"})
+    EXPECT_FALSE(FramePattern(name).has_place()) << name;
+}
+
 TEST(FramePattern, NoTwoFramesShareAName) {
   using Limits = std::numeric_limits<double>;
   const std::set<double> frames = {0,

@@ -1,11 +1,21 @@
 #pragma once
 
+#include <gtest/gtest.h>
+
 #include <deque>
 
+#include "coordinator/invariants.h"
 #include "coordinator/membership/membership.h"
 #include "simulator/metadata.h"
 
 namespace ferry::testing {
+
+// Returns the first of these parts' invariants that is false, or nothing.
+std::string_view broken_invariant(const auto&... parts) {
+  Invariants invariants;
+  (invariants.check(parts), ...);
+  return invariants.broken();
+}
 
 // Simulated time, a network and etcd.
 struct World {
@@ -107,6 +117,7 @@ class TestMembership {
       for (const auto& entry : heartbeats_) membership_.hear(entry.second);
       world_.run_for(200ms);
       membership_.review();
+      EXPECT_EQ(broken_invariant(membership_, context_.disks, context_.holds), "");
     }
   }
 

@@ -78,6 +78,8 @@ struct LeaderParts {
       scheduler.review(jobs);
       for (Job& job : owned_jobs) job.review(nullptr);
       workers.run_for(200ms);
+      for (const Job& job : owned_jobs) EXPECT_EQ(broken_invariant(job), "");
+      EXPECT_EQ(broken_invariant(library), "");
     }
   }
 

@@ -15,7 +15,7 @@ enum Kind : uint32_t { kTileState, kRuns, kPart, kKinds };
 const Shot kFuzzedShot{
     .width = 3,
     .height = 2,
-    .aovs = {.cryptomatte = true, .closest_normal = true, .closest_depth = true}};
+    .aovs = {.cryptomatte = true, .closest_normal = true, .closest_depth = true, .deep = true}};
 
 TileSums small_tile() { return {kFuzzedShot.window(), FilmLayout(kFuzzedShot)}; }
 
@@ -29,7 +29,7 @@ void read_tile_state(ByteView body) {
   add_tile_state(state, sums);
   encode_tile_state({}, sums);
   static const FilmLayout layout(kFuzzedShot);
-  static Image image = blank_image(kFuzzedShot, {});
+  static Image image = header_of_both(kFuzzedShot, {}).blank(sums.rect());
   develop(layout, sums, 1, image);
   for (const std::string& layer : sums.parts().layers())
     sums.parts().proof(layer, {sums.rect(), 2}, 1);

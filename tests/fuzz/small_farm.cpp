@@ -207,6 +207,7 @@ pb::ApiRequest SmallFarm::submit_request(const Specimen& specimen) {
   shot.crop = PixelRect{0, shot.height / 2, shot.width, shot.height / 2 + 1};
   shot.aovs.cryptomatte = true;
   shot.aovs.closest_position = true;
+  shot.aovs.deep = true;
   shot.samples = 5;
   shot.bounces = 20;
   pb::ApiRequest request;

@@ -46,7 +46,8 @@ TEST_F(PbrtUnsupported, WhatChangesAShapeOrALightIsCountedByKind) {
            {R"(AreaLightSource "diffuse" "float power" 1 Shape "trianglemesh"
                "point3 P" [0 0 0 1 0 0 0 1 0 9 9 0] "integer indices" [0 1 2 1 3 2])",
             "lights=1"},
-           {R"(AreaLightSource "diffuse" Shape "disk" "float alpha" 0)", "visibility=1"},
+           {R"(ObjectBegin "a" AreaLightSource "diffuse" Shape "disk" "float alpha" 0 ObjectEnd)",
+            "visibility=1"},
            {R"(Shape "bilinearmesh" "point3 P" [0 0 0 1 0 0 0 1 0 1 1 1])", "geometry=1"},
            {R"(Material "conductor" "float uroughness" 0.5 )" + kTriangle +
                 R"("vector3 S" [0 1 0 0 1 0 0 1 0])",

@@ -23,6 +23,7 @@ namespace {
 
 constexpr size_t kPeers = 500;
 constexpr uint64_t kSocketBytes = 8 * kMegabyte;
+constexpr uint64_t kMostForStalledPeers = kSocketBytes / 2 + kPeers * SendQueues::kLeastBytes;
 
 // The bytes in the send queues (SIOCOUTQ) or receive queues (SIOCINQ) of this process's sockets.
 uint64_t queued_in_the_kernel(unsigned long queue) {
@@ -79,38 +80,82 @@ LinkOptions worker_of(uint64_t megabytes) {
   return {MemoryBudget(megabytes * kMegabyte, 1).sockets};
 }
 
+// It takes one link, and reads only so many bytes of it.
+class StallingPeer {
+ public:
+  StallingPeer(AsioRuntime& runtime, size_t bytes)
+      : acceptor_(runtime.loop(), {asio::ip::address_v4::loopback(), 0}),
+        link_(runtime.loop()),
+        left_(bytes) {
+    acceptor_.set_option(asio::socket_base::receive_buffer_size(4096));
+    acceptor_.non_blocking(true);
+  }
+
+  Address address() const { return fmt::format("127.0.0.1:{}", acceptor_.local_endpoint().port()); }
+  bool has_stalled() const { return left_ == 0; }
+
+  void read_some() {
+    if (has_stalled()) return;
+    std::error_code not_yet;
+    if (!link_.is_open() && acceptor_.accept(link_, not_yet)) return;
+    acceptor_.close();  // So that each peer takes one descriptor.
+    const int discard = MSG_DONTWAIT | MSG_TRUNC;
+    left_ -= std::max<ssize_t>(recv(link_.native_handle(), nullptr, left_, discard), 0);
+  }
+
+ private:
+  asio::ip::tcp::acceptor acceptor_;
+  asio::ip::tcp::socket link_;
+  size_t left_;
+};
+
 class SocketBuffers : public ::testing::Test {
  protected:
   static TcpTransport node(AsioRuntime& runtime) {
     return {runtime, {"127.0.0.1", 0}, "127.0.0.1", {.socket_bytes = kSocketBytes}};
   }
 
+  // Each of kPeers reads that much of a long message, and then stalls. Returns the most that the
+  // sender's kernel held until all their links had broken. Another link must work meanwhile.
+  uint64_t most_queued_for_peers_that_read(size_t bytes) {
+    TcpTransport sender = node(runtime_);
+    TcpTransport receiver = node(runtime_);
+    size_t received = 0;
+    std::set<Address> broken;
+    sender.listen({[](ByteView) {}, [&](const Address& to) { broken.insert(to); }});
+    receiver.listen({[&](ByteView message) { received += message.size(); }, {}});
+    std::deque<StallingPeer> peers;
+    while (peers.size() < kPeers)
+      sender.send(peers.emplace_back(runtime_, bytes).address(), Bytes(256 * kKilobyte));
+    bool has_sent = false;
+    uint64_t most = 0;
+    EXPECT_TRUE(run_until(runtime_, [&] {
+      for (StallingPeer& peer : peers) peer.read_some();
+      if (!has_sent && std::ranges::all_of(peers, &StallingPeer::has_stalled)) {
+        sender.send(receiver.address(), Bytes(256 * kKilobyte));
+        has_sent = true;
+      }
+      most = std::max(most, queued_in_the_kernel(SIOCOUTQ));
+      return received > 0 && broken.size() == kPeers;
+    }));
+    EXPECT_FALSE(broken.contains(receiver.address()));
+    return most;
+  }
+
   AsioRuntime runtime_{"test", 1};
 };
 
 TEST_F(SocketBuffers, StalledPeersTakeOnlySoMuchOfASendersMemoryAndStopNoOtherLink) {
-  TcpTransport sender = node(runtime_);
-  TcpTransport receiver = node(runtime_);
-  size_t received = 0;
-  std::set<Address> broken;
-  sender.listen({[](ByteView) {}, [&](const Address& to) { broken.insert(to); }});
-  receiver.listen({[&](ByteView message) { received += message.size(); }, {}});
-  std::deque<asio::ip::tcp::acceptor> stalled;
-  while (stalled.size() < kPeers) {
-    auto& peer = stalled.emplace_back(runtime_.loop(),
-                                      asio::ip::tcp::endpoint(asio::ip::address_v4::loopback(), 0));
-    peer.set_option(asio::socket_base::receive_buffer_size(4096));
-    sender.send(fmt::format("127.0.0.1:{}", peer.local_endpoint().port()), Bytes(256 * kKilobyte));
-  }
-  sender.send(receiver.address(), Bytes(256 * kKilobyte));
-  uint64_t most = 0;
-  ASSERT_TRUE(run_until(runtime_, [&] {
-    most = std::max(most, queued_in_the_kernel(SIOCOUTQ));
-    return received > 0 && broken.size() == kPeers;
-  }));
-  EXPECT_FALSE(broken.contains(receiver.address()));
-  EXPECT_GT(most, kMegabyte);
-  EXPECT_LE(most, kSocketBytes / 2 + kPeers * SendQueues::kLeastBytes);
+  const uint64_t most = most_queued_for_peers_that_read(96 * kKilobyte);
+  EXPECT_GT(most, kSocketBytes / 2);
+  EXPECT_LE(most, kMostForStalledPeers);
+}
+
+// A new link gives the kernel a packet or a few. How many depends on when the peer's window shuts.
+TEST_F(SocketBuffers, NorDoPeersThatNeverRead) {
+  const uint64_t most = most_queued_for_peers_that_read(0);
+  EXPECT_GT(most, 0U);
+  EXPECT_LE(most, kMostForStalledPeers);
 }
 
 TEST_F(SocketBuffers, ANodeWhoseLoopIsStalledHoldsOnlySoMuchOfWhatItIsSent) {

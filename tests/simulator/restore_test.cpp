@@ -1,6 +1,6 @@
 #include <gmock/gmock.h>
 
-#include "coordinator/stored/record_kinds.h"
+#include "coordinator/common/record_kinds.h"
 #include "simulator/two_farms.h"
 
 namespace ferry::simulator {

@@ -24,16 +24,17 @@ Shot tiny_shot(uint32_t frame, BlobShelf& /*images*/) { return panning_shot(fram
 
 class FarmWithOutputs : public CalmFarm {
  protected:
-  FarmWithOutputs() : CalmFarm(with_outputs()) {
+  explicit FarmWithOutputs(uint32_t queue = JobLimits::kUsualQueue)
+      : CalmFarm(with_outputs(queue)) {
     folder_.on_file = [this](const std::string& path, const OutputFolder::File& file) {
       lighter_->check(path, file);
     };
   }
 
-  static Scenario with_outputs() {
+  static Scenario with_outputs(uint32_t queue) {
     Scenario shape = scenario();
     shape.has_sequences = true;
-    shape.max_waiting_jobs = JobLimits::kUsualQueue;
+    shape.max_waiting_jobs = queue;
     shape.compute_time = 2ms;
     shape.bytes_per_second = kGigabyte;
     return shape;
@@ -150,6 +151,21 @@ TEST_F(FarmWithOutputs, KeepsHalfOfThePlacesForScenesAtMostWhileItsOutputsAreFul
   time_a_draft();
   folder_.is_full = false;
   EXPECT_TRUE(is_done_within(20min)) << lighter.describe();
+}
+
+class FarmWithOnePlace : public FarmWithOutputs {
+ protected:
+  FarmWithOnePlace() : FarmWithOutputs(1) {}
+};
+
+TEST_F(FarmWithOnePlace, TakesTheRestOfASequenceWhoseFirstFrameFillsTheQueue) {
+  const auto long_shot = [](uint32_t frame, BlobShelf& /*images*/) {
+    return panning_shot(frame, 2, 1 << 16);
+  };
+  const Lighter& lighter = send({.key = "ann/walk", .frames = 8, .shot = long_shot});
+  EXPECT_TRUE(run_until([&] { return lighter.seen().sequence().sent() == 8; }, 10s))
+      << lighter.describe();
+  EXPECT_EQ(ask_about_the_farm().room().unfinished_jobs(), 1U);
 }
 
 TEST_F(FarmWithOutputs, TakesLittleOfEtcdForTheShotsOfAPanAndWritesOnlyWhatChanged) {

@@ -35,6 +35,12 @@ class RandomScene:
         # A quarter of the scenes have some of these. They follow the seed, so that they change no other choice.
         seed = self.shot["seed"]
         self.shot["aovs"] += [name for bit, name in enumerate(CLOSEST, 2) if seed % 4 == 0 and seed >> bit & 1]
+        self.shot["aovs"] += ["cryptomatte_material"] * (seed % 4 == 1)
+        # So do the shadow catchers, which a third of the scenes have.
+        if seed % 3 == 0:
+            catchers = [{"name": name, "shadow_catcher": True} for bit, name in enumerate([*self.names, "lights", "fog"]) if seed >> (8 + bit % 40) & 1]
+            self.shot["objects"] = self.shot.get("objects", []) + catchers
+        self.shot["aovs"] += ["deep"] if seed % 3 == 0 else []
 
     def write(self, wide):
         return self.gltf.write(self.folder)
@@ -118,6 +124,10 @@ class RandomScene:
     def some_things(self):
         return "thing *"
 
+    def chance_aside(self, probability):
+        """It takes none of the random numbers that the rest of the scene is made from."""
+        return numpy.random.Generator(self.random.bit_generator.jumped()).random() < probability
+
     def patterns(self):
         return [self.one_of("", "!", "!") + self.one_of(*self.names, self.some_things(), "lights", "fog") for _ in range(2)]
 
@@ -143,6 +153,8 @@ class RandomScene:
             | self.some_of(0.4, image="wide.exr", mirrored=True),
             {"type": "mesh", "positions": corners, "triangles": [[0, 1, 2], [2, 1, 3], [2, 1, 0]]} | glow,
         )
+        light |= {"visible_in_mirrors": False} if self.chance_aside(0.1) else {}
+        light |= {"stretches_gobo": True, "gobo": "wide.exr"} if "gobo" in light and self.chance_aside(0.5) else {}
         return light | self.some_of(
             0.15,
             group=self.one_of("key", "fill"),
@@ -161,7 +173,8 @@ class RandomScene:
         place = {"center": moved(self.where, self.point()), "size": self.size * self.random.uniform(0, 4, 3)}
         soft = {"radius": 0.3 * self.size, "edge": self.size, "density": self.share(), "tint": self.color()}
         turn = self.random.uniform(-180, 180, 3)
-        return {"shape": self.one_of("box", "card", "window")} | place | self.some_of(0.4, rotation=turn, inverted=True, **soft)
+        blocker = {"shape": self.one_of("box", "card", "window")} | place | self.some_of(0.4, rotation=turn, inverted=True, **soft)
+        return blocker | ({"shape": "range", "radius": 2 * self.size} if self.chance_aside(0.2) else {})
 
     def light_key(self):
         turn = rotate(self.random.uniform(0, 90), *self.random.normal(size=3))

@@ -7,6 +7,7 @@ import pathlib
 import sys
 import tempfile
 
+from deep_digests import DEEP_SUFFIX
 from delivery_rules import written_sequences
 from evidence import needs, verdict
 from history import History
@@ -72,10 +73,13 @@ def coverage(history):
         counts["looks at expired jobs"] += history.finds_expired(call)
     counts["written sequences"] = len(written_sequences(history))
     counts["written files"] = sum(len(look["files"]) for look in history.of_kind("files"))
+    counts["written deep files"] = sum(name.endswith(DEEP_SUFFIX) for look in history.of_kind("files") for name in look["files"])
     for call in history.images():
         spp = history.order(call)["spp"]
         counts["images"] += 1
         counts["with a light cache"] += "ferry:light_cache" in call["image"].get("attributes", {})
+        counts["deep images"] += "deep" in call
+        counts["with a shadow catcher"] += "shadow_catcher.R" in call["image"]["channels"]
         counts["denoised by workers"] += bool(call.get("blocks_by_workers"))
         counts["partial tiles"] += sum(0 < (n or 0) < spp for n, _ in call["image"]["tiles"])
     return counts

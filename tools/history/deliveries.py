@@ -9,17 +9,17 @@ import threading
 from collections.abc import Callable, Iterator
 from typing import Any
 
+from deep_digests import DEEP_SUFFIX, digest_file
 from studio import ENDED
-from tile_digests import digest_image
-from workload import PAN_SAMPLES, SEQUENCES, WALK
+from workload import DEEP_SEQUENCES, PAN_SAMPLES, SEQUENCES, WALK
 
 Call = dict[str, Any]
 
 SHOT_FILES = ("pan", "cached-pan", "empty", "blur")
 
 
-def file_name(frame: int) -> str:
-    return f"frame.{frame}.exr"
+def file_name(frame: int, is_deep: bool) -> str:
+    return f"frame.{frame}{DEEP_SUFFIX if is_deep else '.exr'}"
 
 
 class Outputs:
@@ -44,7 +44,7 @@ class Outputs:
         """Returns the digest of each file, but for the farm's hidden drafts."""
         with self.lock:
             contents = {path.name: path.read_bytes() for path in (self.folder / folder).glob("[!.]*")}
-        return {name: digest_image(content) for name, content in contents.items()}
+        return {name: digest_file(name, content) for name, content in contents.items()}
 
     def damage(self, folder: str, name: str, dice: random.Random) -> None:
         """Deletes the file, cuts it short, or flips one of its bits."""
@@ -85,7 +85,8 @@ class Deliverer:
     def work(self, artist: str, dice: random.Random, over: threading.Event, manner: Callable[[], Call]) -> None:
         """Sends a few sequences to one folder. The next may repeat the last, or come before that has ended."""
         studio = self.studio
-        folder, shot_file = f"{studio.tag}-{next(studio.serial)}", dice.choice(SHOT_FILES)
+        deep_files = [*DEEP_SEQUENCES] if "comps" in studio.clients else []
+        folder, shot_file = f"{studio.tag}-{next(studio.serial)}", dice.choice(deep_files or SHOT_FILES)
         for remaining in reversed(range(dice.choice((2, 3)))):
             delivery = Delivery(studio.name_on_farm(artist), f"sequence-{next(studio.serial)}", folder, shot_file)
             self.deliveries.append(delivery)
@@ -98,8 +99,9 @@ class Deliverer:
             if over.is_set():
                 return
             if remaining and is_patient and delivery.report["state"] == "done" and dice.random() < 0.6:
-                self.damage(folder, dice.randint(1, len(SEQUENCES[shot_file][1])), dice)
-            shot_file = dice.choice((shot_file, dice.choice(SHOT_FILES)))
+                frame = dice.randint(1, len(SEQUENCES[shot_file][1]))
+                self.damage(folder, frame, shot_file in DEEP_SEQUENCES and dice.random() < 0.6, dice)
+            shot_file = dice.choice((shot_file, dice.choice([*SHOT_FILES, *deep_files])))
 
     def submit(self, delivery: Delivery, **how: Any) -> None:
         """A stage is a copy, which is deleted once the sequence has been acknowledged."""
@@ -126,9 +128,9 @@ class Deliverer:
         start = studio.record.now()
         studio.record.add("files", start=start, folder=delivery.folder, files=self.outputs.read(delivery.folder))
 
-    def damage(self, folder: str, frame: int, dice: random.Random) -> None:
-        self.studio.record.add("damage", folder=folder, frame=frame)
-        self.outputs.damage(folder, file_name(frame), dice)
+    def damage(self, folder: str, frame: int, is_deep: bool, dice: random.Random) -> None:
+        self.studio.record.add("damage", folder=folder, frame=frame, is_deep=is_deep)
+        self.outputs.damage(folder, file_name(frame, is_deep), dice)
 
     def settle(self) -> int:
         """Asks once about each sequence that has not ended. Returns how many frames have been written in all."""

@@ -60,8 +60,10 @@ def by_folder(history: Any) -> dict[str, list[Sequence]]:
     return folders
 
 
-def times_of_damage(history: Any, folder: str, frame: int) -> list[float]:
-    return [event["start"] for event in history.of_kind("damage") if (event["folder"], event["frame"]) == (folder, frame)]
+def times_of_damage(history: Any, folder: str, frame: int, is_deep: bool | None = None) -> list[float]:
+    """Returns those of the frame's deep file, of its flat one, or by default of both."""
+    events = [event for event in history.of_kind("damage") if (event["folder"], event["frame"]) == (folder, frame)]
+    return [event["start"] for event in events if is_deep in (None, event.get("is_deep", False))]
 
 
 def sequences_end(history: Any, _: Any) -> Violations:
@@ -90,31 +92,38 @@ def written_counts_are_true(history: Any, _: Any) -> Violations:
                 yield call, f"{call['about']} is done with only frames {sorted(written)}"
 
 
-def is_the_image_of(image: Event, order: Event, references: Any) -> bool:
+def is_the_same_image(image: Event, reference: Event) -> bool:
     attributes = {name: value for name, value in image.get("attributes", {}).items() if name != HALLMARK}
-    return bool(image | {"attributes": attributes} == references.image(order))
+    return bool(image | {"attributes": attributes} == reference)
 
 
 def written_files_are_exact(history: Any, references: Any) -> Violations:
-    """A file is the frame of the last sequence that was shown to have written it, or of a later one."""
+    """A file is the frame of the last sequence that was shown to have written it, or of a later one.
+
+    For a deep file, only the sequences that have deep images count.
+    """
     folders = by_folder(history)
     for look in history.of_kind("files"):
         begun = [one for one in folders[look["folder"]] if one.first["start"] < look["end"]]
-        frames = range(1, len(begun[0].first["orders"]) + 1)
-        if strays := set(look["files"]) - set(map(file_name, frames)):
-            yield look, f"no sequence was to write {sorted(strays)}"
-        for frame in frames:
-            writers = [place for place, one in enumerate(begun) if one.written_at(frame) < look["start"]]
-            possible = begun[max(writers, default=0) :]
-            damage = times_of_damage(history, look["folder"], frame)
+        strays = set(look["files"])
+        for frame, is_deep in itertools.product(range(1, len(begun[0].first["orders"]) + 1), (False, True)):
+            name, reference = file_name(frame, is_deep), references.deep if is_deep else references.image
+            if not (makers := [one for one in begun if reference(one.first["orders"][frame - 1])]):
+                continue
+            strays.discard(name)
+            writers = [place for place, one in enumerate(makers) if one.written_at(frame) < look["start"]]
+            possible = makers[max(writers, default=0) :]
+            damage = times_of_damage(history, look["folder"], frame, is_deep)
             if any(possible[0].first["start"] < time < look["end"] for time in damage):
                 continue
-            if (image := look["files"].get(file_name(frame))) is None:
+            if (image := look["files"].get(name)) is None:
                 if writers:
-                    yield look, f"frame {frame} of {possible[0].first['sequence']} was written, and has no file"
-            elif not any(is_the_image_of(image, one.first["orders"][frame - 1], references) for one in possible):
+                    yield look, f"frame {frame} of {possible[0].first['sequence']} was written, and has no file {name}"
+            elif not any(is_the_same_image(image, reference(one.first["orders"][frame - 1])) for one in possible):
                 keys = [one.first["sequence"] for one in possible]
-                yield look, f"the file of frame {frame} is not that frame of any of {keys}: {image.get('error', '')}"
+                yield look, f"{name} is not that frame of any of {keys}: {image.get('error', '')}"
+        if strays:
+            yield look, f"no sequence was to write {sorted(strays)}"
 
 
 def updates(history: Any) -> Iterator[tuple[Sequence, list[int]]]:

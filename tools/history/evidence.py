@@ -25,6 +25,7 @@ def needs(history):
         "jobs_complete": jobs,
         "images_are_exact": {"an image": bool(history.images())},
         "attributes_are_exact": {"an image": bool(described_images(history))},
+        "deep_images_are_exact": {"a deep image": any("deep" in call for call in calls)},
         "counts_never_fall": {
             "a job seen twice": any(len(seen) > 1 for seen in history.sightings.values())
         },

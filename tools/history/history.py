@@ -84,7 +84,9 @@ class History:
 
     def ending(self, job):
         """The earliest and the latest time at which it can have ended."""
-        earliest, latest = self.acknowledgements[job]["start"], math.inf
+        # A submit that waits for its image names its job only in a note, and may come long before the acknowledgement.
+        named = [call["start"] for call in self.submits if f"Submitted job {job}." in call["stderr"]]
+        earliest, latest = min([self.acknowledgements[job]["start"], *named]), math.inf
         for seen in self.sightings[job]:
             if seen.state in ENDED:
                 latest = min(latest, seen.call["end"])

@@ -12,7 +12,7 @@ from menagerie import LIGHTINGS, PRODUCTION_VIEWS, VIEWS
 from record import BAD_INPUT, REFUSED
 from studio import UNKNOWN
 from workload import GROVE, LATE_HARBORS, MAIN_SCENE, PASSING_HARBORS, PROPS, SCENES, SHOTS, YARDS
-from workload import CACHED, LATE_QUARRY, MENAGERIE, PRODUCTION, QUARRIES, choose_order, order_of, thumbnail
+from workload import CACHED, COMPS, LATE_QUARRY, MENAGERIE, PLATE, PRODUCTION, QUARRIES, choose_order, order_of, thumbnail
 
 RESCUE_SECONDS = 45  # With no progress, after which scenes are pushed again.
 STALL_SECONDS = 120  # With no progress, after which the farm has hung.
@@ -60,7 +60,8 @@ class Load:
         others["production"] = functools.partial(self.relight, PRODUCTION)
         others["stages"] = functools.partial(self.animate, ["printed", "blur", "empty"])
         others["outputs"] = self.deliver
-        others["caches"] = self.train
+        others["caches"] = functools.partial(self.train, MAIN_SCENE, CACHED)
+        others["comps"] = functools.partial(self.train, PLATE, COMPS)
         habits += [habit for name, habit in others.items() if name in self.studio.clients]
         with concurrent.futures.ThreadPoolExecutor(len(habits)) as pool:
             people = [pool.submit(self.live, *person) for person in enumerate(habits)]
@@ -136,13 +137,19 @@ class Load:
         Lighter(self.studio, artist, dice, self.over, STALL_SECONDS).work()
         self.over.wait(1)
 
+    def push_if_new(self, scene):
+        """Returns whether the farm had not acknowledged the scene before."""
+        studio = self.studio
+        is_new = scene not in studio.scenes | studio.passing_scenes
+        if is_new and not (studio.may_push and self.insist(lambda: studio.push(scene))):
+            self.over.wait(1)
+        return is_new
+
     def relight(self, scene, artist, dice):
         """Keeps a view and its seed, and changes the lights, sometimes in mid-frame."""
         views = [*PRODUCTION_VIEWS] if scene == PRODUCTION else ["plain", *VIEWS]
         studio, view = self.studio, dice.choice(views)
-        if scene not in studio.scenes | studio.passing_scenes:
-            if not (studio.may_push and self.insist(lambda: studio.push(scene))):
-                self.over.wait(1)
+        if self.push_if_new(scene):
             return
         for lighting in range(LIGHTINGS):
             if not (job := self.place(dice, artist, order_of(dice, scene, f"{view}-{lighting}"))):
@@ -168,14 +175,16 @@ class Load:
     def deliver(self, artist, dice):
         self.studio.deliverer.work(artist, dice, self.over, lambda: {"kill_after": 100} | self.manner(dice, 2))
 
-    def train(self, artist, dice):
-        """Renders a frame with a light cache. It may be superseded in its training, or refined once it is done."""
-        order = order_of(dice, MAIN_SCENE, dice.choice(sorted(CACHED)))
+    def train(self, scene, shots, artist, dice):
+        """Renders one of the shots. It may be superseded early, as in a light cache's training, or refined once it is done."""
+        if self.push_if_new(scene):
+            return
+        order = order_of(dice, scene, dice.choice(sorted(shots)))
         job = self.place(dice, artist, order)
         if job and dice.random() < 0.2 and not self.over.wait(dice.uniform(0, 1)):
-            order = order_of(dice, MAIN_SCENE, order["shot"])
+            order = order_of(dice, scene, order["shot"])
             job = self.place(dice, artist, order, supersedes=job)
-        if job and self.see_through(job, dice) and dice.random() < 0.4:
+        if job and self.see_through(job, dice) and dice.random() < 0.4 and order["spp"] < 16:
             self.see_through(self.place(dice, artist, order | {"spp": 16}, refines=job), dice)
 
     def endure(self, _, dice):

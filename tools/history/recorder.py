@@ -38,7 +38,7 @@ def add_load_options(parser):
         "--clients",
         nargs="+",
         default=[],
-        choices="live readers python sequences patient relights menagerie denoise production stages outputs caches".split(),
+        choices="live readers python sequences patient relights menagerie denoise production stages outputs caches comps".split(),
         help="other ways of using the farm to add",
     )
     parser.add_argument("--scale", type=int, default=1, help="of scenes, and of frames' sides")

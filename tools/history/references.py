@@ -7,10 +7,10 @@ import json
 import pathlib
 import uuid
 
-from tile_digests import digest_image
+from deep_digests import take_images
 from workload import WALK
 
-FORMAT = 2  # Of what `digest_image` returns.
+FORMAT = 3  # Of what `render` keeps.
 
 
 class References:
@@ -31,10 +31,14 @@ class References:
             list(pool.map(lambda order: self.load(*order), sorted(distinct, key=lambda o: -o[2])))
 
     def image(self, order):
-        return self.load(order["scene"], order["shot"], order["spp"])
+        return self.load(order["scene"], order["shot"], order["spp"])["image"]
+
+    def deep(self, order):
+        """Returns None if the shot has no deep image."""
+        return self.load(order["scene"], order["shot"], order["spp"]).get("deep")
 
     def denoised(self, order):
-        return self.load(order["scene"], order["shot"], order["spp"], "--denoise")["denoised"]
+        return self.load(order["scene"], order["shot"], order["spp"], "--denoise")["image"]["denoised"]
 
     def render(self, scene, shot, spp, *finishing):
         options = [*self.materials.shot_options({"shot": shot, "spp": spp}), *finishing]
@@ -48,7 +52,6 @@ class References:
             image, draft = (self.cache / f"{stem}.{end}" for end in ("exr", "part"))
             what = self.materials.source(scene) if scene == WALK else self.materials.baked(scene)
             self.materials.run("render", what, *options, "--threads", 1, "-o", image)
-            draft.write_text(json.dumps(digest_image(image.read_bytes())))
+            draft.write_text(json.dumps(take_images(image)))
             draft.replace(kept)
-            image.unlink()
         return json.loads(kept.read_text())

@@ -3,6 +3,7 @@
 import collections
 import math
 
+from deep_rules import deep_images_are_exact
 from delivery_rules import DELIVERY_RULES
 from denoising import denoised_layers_are_whole
 from load import scenes_short_of_copies
@@ -522,6 +523,7 @@ RULES = [
     jobs_complete,
     images_are_exact,
     attributes_are_exact,
+    deep_images_are_exact,
     counts_never_fall,
     states_are_true,
     one_key_one_job,

@@ -68,3 +68,37 @@ def Cube "flag" {{
     {moves(lambda _: (1, 2.5, 2))}
 }}
 """
+
+
+def plate_source() -> str:
+    """That stage with what a compositor's layers need: a model, a point instancer, materials and primvars."""
+    places = [(n * 7 % 11 / 2 - 2.5, 0.6, n * 5 % 7 / 2 - 1) for n in range(12)]
+    return stage_source(6) + f"""def Xform "cart" (kind = "component") {{
+    def Mesh "side" (prepend apiSchemas = ["MaterialBindingAPI"]) {{
+        uniform token subdivisionScheme = "none"
+        int[] faceVertexCounts = [4]
+        int[] faceVertexIndices = [0, 1, 2, 3]
+        point3f[] points = [(1, 0, 2), (3, 0, 1), (3, 2, 1), (1, 2, 2)]
+        texCoord2f[] primvars:st = [(0, 0), (1, 0), (1, 1), (0, 1)] (interpolation = "vertex")
+        point3f[] primvars:rest = [(0, 0, 0), (2, 0, 0), (2, 2, 0), (0, 2, 0)] (interpolation = "vertex")
+        float[] primvars:dirt = [0.1, 0.9, 0.4, 0.7] (interpolation = "vertex")
+        rel material:binding = </paint>
+    }}
+}}
+def Material "paint" {{
+    token outputs:surface.connect = </paint/surface.outputs:surface>
+    def Shader "surface" {{
+        uniform token info:id = "UsdPreviewSurface"
+        color3f inputs:diffuseColor = (0.8, 0.1, 0.1)
+        token outputs:surface
+    }}
+}}
+def PointInstancer "stones" {{
+    point3f[] positions = {places}
+    int[] protoIndices = {[0] * len(places)}
+    rel prototypes = [</stones/stone>]
+    def Sphere "stone" {{
+        double radius = 0.3
+    }}
+}}
+"""

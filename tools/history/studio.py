@@ -14,9 +14,9 @@ import time
 
 import python_client
 from bands import fetch_bands
-from tile_digests import digest_image
+from deep_digests import take_images
 from turnstile import Turnstile
-from workload import MENAGERIE, PAN_SAMPLES, SCENES, SEQUENCES, WALK, YARDS
+from workload import MENAGERIE, PAN_SAMPLES, PLATE, SCENES, SEQUENCES, WALK, YARDS
 
 # Commands are given at most 30 s of patience, and an answer may take 30 s more.
 HANG_SECONDS = 150
@@ -83,7 +83,7 @@ class Studio:
         return [job for job in jobs if self.state(job) not in (*ENDED, UNKNOWN)]
 
     def push(self, scene, **how):
-        is_source = scene in (*YARDS, MENAGERIE)
+        is_source = scene in (*YARDS, MENAGERIE, PLATE)
         what = self.materials.recipe(scene) if is_source else [self.materials.baked(scene)]
         return self.send_scene("push", [*what, "--name", scene], scene, how)
 
@@ -290,13 +290,8 @@ class Studio:
         return self.record.add("call", **read_answer(call | self.take_image(output)))
 
     def take_image(self, file):
-        """Returns a call's `image`, if there is such a file."""
-        if not file.exists():
-            return {}
-        image = digest_image(file.read_bytes())
-        if not self.keep_images:
-            file.unlink()
-        return {"image": image}
+        """Returns a call's `image` and `deep`, if there are such files."""
+        return take_images(file, self.keep_images)
 
 
 def run_client(command, kill_after, scratch):

@@ -13,7 +13,7 @@ import subprocess
 import threading
 
 from menagerie import LIGHTINGS, PRODUCTION_VIEWS, VIEWS, menagerie_source, write_relit_shots
-from stage import stage_source
+from stage import plate_source, stage_source
 
 MAIN_SCENE = "harbor-0"
 SCENES = [f"harbor-{seed}" for seed in range(10)]
@@ -31,7 +31,8 @@ PROPS = [f"prop-{edit}" for edit in range(4)]
 MENAGERIE = "menagerie"
 PRODUCTION = "production"
 WALK = "walk"  # An animated USD stage, of which each frame is a scene.
-SOURCES = [*YARDS, *PROPS, GROVE, *QUARRIES, LATE_QUARRY, MENAGERIE, WALK]
+PLATE = "plate"  # One frame of a stage, baked for a compositor's layers.
+SOURCES = [*YARDS, *PROPS, GROVE, *QUARRIES, LATE_QUARRY, MENAGERIE, WALK, PLATE]
 # The farm meets these only once the faults are over. The first is pushed, and the second generated.
 LATE_HARBORS = ["harbor-11", "harbor-12"]
 HARBORS = SCENES + PASSING_HARBORS + LATE_HARBORS
@@ -80,11 +81,22 @@ CACHED = {
     "cached-deep": (96, 64, "--shot {folder}/cached-relit.json --light-cache deep", (3, 8)),
 }
 CACHED_PANS = {f"cached-pan-{n}": (70, 40, f"--shot {{folder}}/cached-pan.json --frames {n}", ()) for n in range(1, len(PANS) + 1)}
-SHOTS |= CACHED | CACHED_PANS
+# Two lightings of the plate with a compositor's layers, a crop of one, and the other with a light cache.
+COMPS = {
+    "comp": (96, 64, "--shot {folder}/comp.json", (3, 8, 70)),
+    "comp-crop": (96, 64, "--shot {folder}/comp.json --crop 9,5,70,41", (3, 70)),
+    "comp-relit": (96, 64, "--shot {folder}/comp-relit.json", (3, 8, 70)),
+    "comp-cached": (96, 64, "--shot {folder}/comp-cached.json", (3, 8)),
+}
+DEEP_PANS = {f"deep-pan-{n}": (70, 40, f"--shot {{folder}}/deep-pan.json --frames {n}", ()) for n in range(1, len(PANS) + 1)}
+DEEP_STEPS = {f"deep-step-{n}": (70, 40, f"--time {n} --shot {{folder}}/deep-step.json", ()) for n in range(1, len(PANS) + 1)}
+SHOTS |= CACHED | CACHED_PANS | COMPS | DEEP_PANS | DEEP_STEPS
 SHOTS |= SPECKS | KEEPSAKES | RIBBONS | LOOKS | PANS | RELIGHTS | STEPS | BLURS
 # A sequence's shot file, with its scene and what each frame must equal. What `ferry shot` printed changes nothing.
 SEQUENCES = {"pan": (MAIN_SCENE, PANS), "printed": (WALK, STEPS), "empty": (WALK, STEPS), "blur": (WALK, BLURS)}
 SEQUENCES["cached-pan"] = (MAIN_SCENE, CACHED_PANS)
+DEEP_SEQUENCES = {"deep-pan": (MAIN_SCENE, DEEP_PANS), "deep-step": (WALK, DEEP_STEPS)}
+SEQUENCES |= DEEP_SEQUENCES
 MAIN_SHOTS = ["waterfront", "market", "street", "aerial", "own-sky"]
 
 LAYERS = {
@@ -102,6 +114,20 @@ PAN = {
     "camera": {"fov": {"keys": {"1": 30, "6": 60}}},
 }
 CACHE = {"base": "market", "bounces": 4, "light_cache": "on", "light_cache_paths": 16384}
+CATCHER = {
+    "bounces": 3,
+    "transparent_sky": True,
+    "objects": [{"name": "/ground", "shadow_catcher": True}],
+    "aovs": ["deep", "cryptomatte_material", "cryptomatte_asset", "cryptomatte_instance", "closest_depth"],
+}
+COMP = CATCHER | {"aovs": [*CATCHER["aovs"], "uv", "closest_rest", "primvar:dirt"]}
+COMP_FILES = {
+    "comp": COMP,
+    "comp-relit": COMP | {"lights": LAYERS["lights"]},
+    "comp-cached": COMP | {"light_cache": "on", "light_cache_paths": CACHE["light_cache_paths"]},
+    "deep-pan": PAN | {"aovs": ["deep", "cryptomatte_material"]},
+    "deep-step": CATCHER,
+}
 
 
 def choose_order(dice, scene):
@@ -248,13 +274,16 @@ class Materials:
         (self.folder / f"{MENAGERIE}.pbrt").write_text(menagerie_source())
         write_relit_shots(self.folder)
         self.source(WALK).write_text(stage_source(len(STEPS)))
+        self.source(PLATE).write_text(plate_source())
+        for name, shot in COMP_FILES.items():
+            (self.folder / f"{name}.json").write_text(json.dumps(shot))
         (self.folder / "empty.json").write_text("{}")
         (self.folder / "blur.json").write_text(json.dumps({"shutter": 0.9}))
         if grove_megabytes:
             write_grove(self.folder, grove_megabytes)
 
     def source(self, scene: str) -> pathlib.Path:
-        return self.folder / f"{scene}.{'usda' if scene == WALK else 'pbrt'}"
+        return self.folder / f"{scene}.{'usda' if scene in (WALK, PLATE) else 'pbrt'}"
 
     def shot_file(self, name: str) -> pathlib.Path:
         """The printed one is made when it is wanted, since that takes the USD wheel."""
@@ -266,7 +295,8 @@ class Materials:
     def recipe(self, scene):
         """Regions are so small that most rays leave the worker that they were born on."""
         if scene in SOURCES:
-            return [self.source(scene), "--region-size", "64KB"]
+            layers = ["--bake-layers", "uv,rest,primvar:dirt,cryptomatte_asset,cryptomatte_instance"]
+            return [self.source(scene), "--region-size", "64KB", *layers * (scene == PLATE)]
         if scene == PRODUCTION:
             return ["harbor", "--size", f"{10 * self.scale}MB", "--region-size", "256KB", "--production"]
         seed = HARBORS.index(scene)

@@ -112,6 +112,7 @@ void FileVersions::record(const std::function<void()>& read) {
 
 void FileVersions::watch(const std::function<void()>& read) {
   record(read);
+  if (!republished_.empty()) refuse(republished_);
   for (const auto& [path, version] : newly_read_) {
     if (names_.contains(path.filename()) && has_arrived_since(path, began_)) refuse(path);
   }
@@ -190,6 +191,13 @@ void FileVersions::note_missing(const std::filesystem::path& path) {
 
 void FileVersions::note_family(const Family& family) {
   tell_watcher([&](FileVersions& versions) { versions.families_.try_emplace(family); });
+}
+
+void FileVersions::note_resolution(const std::string& name, const std::string& place) {
+  tell_watcher([&](FileVersions& versions) {
+    if (versions.places_.try_emplace(name, place).first->second != place)
+      versions.republished_ = name;
+  });
 }
 
 }  // namespace ferry

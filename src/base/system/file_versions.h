@@ -47,7 +47,8 @@ class FileVersions {
   void record(const std::function<void()>& read);
   // Records, and then throws BadInput if any file so far is no longer as it was first read. One
   // that is gone has done no harm. It also throws for one that has been saved since the first call
-  // under the name of one that an earlier call read, since it may hide that on a search path.
+  // under the name of one that an earlier call read, since it may hide that on a search path,
+  // and for an asset's name that has resolved to two places.
   void watch(const std::function<void()>& read);
 
   // From now on `watch` also throws for a file that was saved after that time. So a sequence that
@@ -64,6 +65,7 @@ class FileVersions {
   static void note(const std::filesystem::path& path, Version version);
   static void note_missing(const std::filesystem::path& path);
   static void note_family(const Family& family);
+  static void note_resolution(const std::string& name, const std::string& place);
 
  private:
   using Families = std::map<Family, std::vector<std::filesystem::path>>;
@@ -77,6 +79,8 @@ class FileVersions {
   std::set<std::string> names_;                          // Of `first_read_`, without their folders.
   std::set<std::filesystem::path> missing_;
   Families families_;
+  std::map<std::string, std::string> places_;  // Where each asset's name first resolved to.
+  std::string republished_;                    // A name that has since resolved elsewhere.
 };
 
 }  // namespace ferry

@@ -2,6 +2,7 @@
 
 #include "base/error.h"
 #include "cli/commands/commands.h"
+#include "render/image/deep_image.h"
 #include "render/image/exr.h"
 #include "render/image/exr_reader.h"
 #include "render/image/image_difference.h"
@@ -38,6 +39,12 @@ void diff(const DiffOptions& options) {
   ExrReader other(options.second);
   Image first = one.header();
   Image second = other.header();
+  const bool is_deep = has_deep_channels(first);
+  if (is_deep != has_deep_channels(second)) {
+    fmt::print("{} and {} differ: only the {} is deep.\n", options.first, options.second,
+               is_deep ? "first" : "second");
+    throw CLI::RuntimeError(Failure::kExitCode);
+  }
   for (const std::string& layer : options.ignored_layers) {
     first.remove_layer(layer);
     second.remove_layer(layer);
@@ -45,7 +52,8 @@ void diff(const DiffOptions& options) {
   const ImageDifference difference = compare_files(one, other, first, second);
   const std::vector<std::string> lines = difference.lines();
   if (lines.empty()) {
-    fmt::print("Equal bit for bit: {} channels of {}x{} pixels.\n", first.channels.size(),
+    fmt::print("Equal bit for bit: {} of {}x{} pixels.\n",
+               is_deep ? "the deep samples" : fmt::format("{} channels", first.channels.size()),
                first.window.width(), first.window.height());
     return;
   }

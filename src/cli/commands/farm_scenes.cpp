@@ -30,10 +30,11 @@ std::string full_path_of(const PushOrder& order) {
 }
 
 // Farms keep a hash of this with each name, so its form must stay. What is allowed is no part of
-// it.
+// it, nor are the layers that are baked.
 std::string describe(const ImportOptions& import) {
   const auto& [frame, shutter, variants, camera, animation, frames_per_second, allowed,
-               needs_vectors, forgoes_vectors, versions, passes, settings] = import;
+               needs_vectors, forgoes_vectors, versions, passes, settings, layers, mattes_of_shot] =
+      import;
   return fmt::format("{}\n{}\n{}\n{}\n{}\nfalse{}{}{}", frame ? fmt::to_string(*frame) : "",
                      fmt::join(variants, "\n"), camera, animation, frames_per_second,
                      shutter ? fmt::format("\n{}", *shutter) : "", needs_vectors ? "\nvectors" : "",

@@ -9,6 +9,7 @@
 #include "cli/output/job_json.h"
 #include "client/jobs.h"
 #include "protocol/api/farm_report.h"
+#include "render/image/deep_image.h"
 #include "render/image/image_output.h"
 
 // The commands that look at jobs, and at the farm, after a submit.
@@ -38,12 +39,14 @@ void preview(const JobOptions& options, const std::string& output,
   const bool streams = is_exr_name(output) && !finishing.denoises() && !finishing.converts();
   ImageAssembler assembler(farm, job,
                            {.final_exr = streams ? output : "",
+                            .deep_exr = deep_name_beside(output),
                             .keeps_image = !streams,
                             .form = finishing.form_for(fetchable(job)),
                             .is_preview = true});
   if (const std::optional<std::string> trouble = assembler.fetch(job, 1)) {
     throw RefusedForNow("job {} has no preview for now: {}", options.job, *trouble);
   }
+  assembler.commit_deep_exr();
   if (streams) {
     assembler.commit_exr();
   } else {
@@ -54,8 +57,9 @@ void preview(const JobOptions& options, const std::string& output,
     return print_note("Wrote {}: the pilot picture, {}x{} at {} spp.\n", output, window.width(),
                       window.height(), job.samples());
   }
-  print_note("Wrote {}: its tiles have from {} to {} of {} spp.\n", output,
-             assembler.least_samples(), assembler.most_samples(), job.samples());
+  print_note("Wrote {}: its tiles have from {} to {} of {} spp.\n",
+             names_of_files(output, assembler.shot()), assembler.least_samples(),
+             assembler.most_samples(), job.samples());
 }
 
 void print_json(const google::protobuf::Message& message) {

@@ -73,7 +73,9 @@ void write_shot_as_layer(const LayerOptions& options) {
   const std::filesystem::path trial = folder.path() / options.output.filename();
   write_new_file(trial, bytes_of(usd::write_layer(order, trial)));
   const auto layer = index_of_stage(trial, options.import, options.farm);
-  const Shot read = named_shot(layer->shots(), layer->shots().front().name);
+  Shot read = named_shot(layer->shots(), layer->shots().front().name);
+  // No stage lists this layer: a render adds it for the catchers.
+  read.aovs.shadow_catcher |= std::ranges::any_of(read.objects, &ObjectSetting::makes_catchers);
   std::vector<std::string> lost = usd::shot_differences(usd::as_for_a_stage(read, objects),
                                                         usd::as_for_a_stage(wanted.shot, objects));
   if (mixes_baked_glow(wanted.shot, *stage))

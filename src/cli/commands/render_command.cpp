@@ -21,6 +21,7 @@
 #include "cli/output/progress_bar.h"
 #include "client/scene_outline.h"
 #include "render/image/darkness_check.h"
+#include "render/image/deep_image.h"
 #include "render/image/image_output.h"
 #include "render/reference.h"
 #include "shading/shot/light_cache_shot.h"
@@ -74,19 +75,22 @@ Training train(const Frame& training, Reference& reference) {
   return {std::move(cache), cpu_seconds_used() - before};
 }
 
-ReferenceResult trace(const Frame& frame, Reference& reference, Viewer* viewer) {
+ReferenceResult trace(const Frame& frame, Reference& reference, Viewer* viewer,
+                      const std::string& deep_exr) {
   const uint32_t samples = frame.shot.samples;
   const auto paths = static_cast<double>(frame.shot.window().area() * samples);
   const Clock::time_point start = Clock::now();
   ProgressBar bar("Rendering");
   return reference.render(
-      frame, [&](const Image& image, const PixelRect& tile, uint64_t paths_done) {
+      frame,
+      [&](const Image& image, const PixelRect& tile, uint64_t paths_done) {
         if (viewer != nullptr) viewer->show(image, tile);
         const auto done = static_cast<double>(paths_done);
         bar.update(done / paths,
                    fmt::format("{} of {} samples, {}/s", format_count(done), format_count(paths),
                                format_count(done / seconds_since(start))));
-      });
+      },
+      deep_exr);
 }
 
 nlohmann::ordered_json describe_visits(std::vector<uint64_t> visits) {
@@ -139,6 +143,8 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   const OutputFrame time = time_of(options.import, number);
   const std::string output = numbered(pass.in(options.output), time);
   options.finishing.check(output, chosen.shot.color_space);
+  const std::string deep_exr = chosen.shot.aovs.deep ? deep_name_beside(output) : "";
+  if (!deep_exr.empty()) check_writable(deep_exr);
   const auto core = std::make_shared<const FrameCore>(
       scene.index(), chosen.shot,
       [&](const BlobId& id) { return load_shot_blob(chosen, scene, id); });
@@ -154,15 +160,16 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
   const Frame frame(core, std::move(chosen.shot), training.cache.table);
   Viewer* viewer = options.display.viewer();
   if (viewer != nullptr) viewer->begin(output, blank_image(frame.shot, frame.scene->id()));
-  ReferenceResult result = trace(frame, reference, viewer);
+  ReferenceResult result = trace(frame, reference, viewer, deep_exr);
 
   malloc_trim(0);  // The tracers have ended, and writing needs their room.
   options.finishing.write(result.image, frame.shot, output, reference.leave_room(finishing));
   if (!options.stats.empty())
     write_stats(result, training, seconds_since(start), numbered(pass.in(options.stats), time));
   const PixelRect window = frame.shot.window();
-  print_note("Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", output, window.width(),
-             window.height(), frame.shot.samples, format_duration(seconds_since(start)),
+  print_note("Wrote {}: {}x{} at {} spp in {}, {} paths/s.\n", names_of_files(output, frame.shot),
+             window.width(), window.height(), frame.shot.samples,
+             format_duration(seconds_since(start)),
              format_count(static_cast<double>(result.counts.paths) / result.tracing_seconds));
   DarknessCheck darkness(frame.shot);
   darkness.add(result.image);

@@ -17,7 +17,8 @@
 #include "client/side_by_side.h"
 #include "protocol/probe/kernel_probe.h"
 #include "protocol/terms.h"
-#include "render/image/exr.h"
+#include "render/image/deep_image.h"
+#include "render/image/exr_reader.h"
 #include "render/image/image_difference.h"
 #include "render/reference.h"
 #include "shading/shot/light_cache_shot.h"
@@ -105,30 +106,57 @@ Image fetch_tile(FarmClient& farm, const pb::JobInfo& job, const Shot& shot, uin
   const FilmLayout layout(shot);
   TileSums sums(film_tiles(shot.window()).rect(tile), layout);
   add_tile_state(state, sums);
-  Image image = image_header(shot, blob_id(job.scene())).blank(sums.rect());
+  Image image = header_of_both(shot, blob_id(job.scene())).blank(sums.rect());
   develop(layout, sums, name->samples, image);
   return image;
 }
 
-// The pixels that are to be checked: those of the file if one is named, or else the farm's.
-std::vector<Image> crops_to_check(FarmClient& farm, const pb::JobInfo& job, const Shot& shot,
-                                  std::span<const Crop> crops, const std::string& path) {
-  std::optional<Image> file;
-  if (!path.empty()) file = read_exr(path);
-  if (file && file->window != shot.window())
+// It holds one row of the file's tiles at a time.
+std::vector<Image> crops_of_file(const pb::JobInfo& job, const Shot& shot,
+                                 std::span<const Crop> crops, const std::string& path) {
+  ExrReader reader(path);
+  Image file = reader.header();
+  if (file.window != shot.window())
     throw Failure("{}: its data window is not that of job {}", path, job.job());
-  if (file && file->attributes.contains(kOcioSpaceAttribute))
+  if (has_deep_channels(file) && !shot.aovs.deep)
+    throw BadInput("{}: is deep, and job {} has no deep image", path, job.job());
+  if (file.attributes.contains(kOcioSpaceAttribute))
     throw BadInput("{}: was converted by --ocio-space, so it no longer has the farm's bits", path);
-  if (file && file->exr.is_lossy())
+  if (file.exr.is_lossy())
     throw BadInput("{}: was compressed with loss, so it no longer has the farm's bits", path);
-  if (file && file->remove_layer(kDenoisedLayer))
+  if (file.remove_layer(kDenoisedLayer))
     fmt::print("The layer `{}` is an estimate, and is not checked.\n", kDenoisedLayer);
+  const TileGrid tiles = film_tiles(shot.window());
+  std::map<uint32_t, std::vector<size_t>> crops_in_rows;
+  for (size_t i = 0; i < crops.size(); ++i)
+    crops_in_rows[crops[i].tile / tiles.columns()].push_back(i);
+  std::vector<Image> images(crops.size());
+  for (const auto& [row, numbers] : crops_in_rows) {
+    PixelRect rect = tiles.rect(row * tiles.columns());
+    rect.x1 = file.window.x1;
+    Image band = file.blank(rect);
+    reader.read(band);
+    for (const size_t i : numbers) images[i] = cropped(band, crops[i].rect);
+  }
+  return images;
+}
+
+std::vector<Image> crops_of_farm(FarmClient& farm, const pb::JobInfo& job, const Shot& shot,
+                                 std::span<const Crop> crops) {
   std::vector<Image> images(crops.size());
   side_by_side(crops.size(), kTilesInFlight, [&](size_t i) {
-    const auto [tile, rect] = crops[i];
-    images[i] = file ? cropped(*file, rect) : cropped(fetch_tile(farm, job, shot, tile), rect);
+    images[i] = cropped(fetch_tile(farm, job, shot, crops[i].tile), crops[i].rect);
   });
   return images;
+}
+
+// A file has either the flat channels or the deep ones.
+void keep_one_kind(bool is_deep, std::span<Image> crops) {
+  const Image deep = with_deep_channels({});
+  for (Image& crop : crops) {
+    std::erase_if(crop.channels,
+                  [&](const auto& one) { return deep.channels.contains(one.first) != is_deep; });
+  }
 }
 
 struct Rendered {
@@ -200,9 +228,12 @@ void verify(const VerifyOptions& options) {
 
   const Shot shot = parse_shot(job.bare_shot(), "the job's shot");
   const std::vector<Crop> crops = draw_crops(shot, options);
-  const std::vector<Image> checked = crops_to_check(farm, job, shot, crops, options.image);
+  const std::vector<Image> checked = options.image.empty()
+                                         ? crops_of_farm(farm, job, shot, crops)
+                                         : crops_of_file(job, shot, crops, options.image);
   const FarmBlobSource blobs(farm, job);
-  const auto [light_cache, reference] = render_crops(farm, job, blobs, crops, options);
+  auto [light_cache, reference] = render_crops(farm, job, blobs, crops, options);
+  if (!options.image.empty()) keep_one_kind(has_deep_channels(checked.front()), reference);
   const size_t differing = print_differences(crops, checked, reference);
   for (const std::string& line : light_cache.differences) fmt::print("{}\n", line);
 

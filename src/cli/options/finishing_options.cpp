@@ -149,7 +149,7 @@ void FinishingOptions::write(Image& image, const Shot& shot, const std::string& 
   if (!transform) {
     write_image(image, path);
   } else if (is_exr_name(path)) {
-    transform->convert(image);
+    transform->convert(image, shot.aovs);
     write_image(image, path);
   } else {
     write_file_atomically(path, encode_png(image, transform->view(image)));

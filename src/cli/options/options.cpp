@@ -17,6 +17,8 @@
 #include "import/parse_number.h"
 #include "protocol/memory_budget.h"
 #include "render/image/image_output.h"
+#include "shading/shot/primvar_layers.h"
+#include "shading/shot/shot_json.h"
 #include "store/objects/open_store.h"
 
 namespace ferry {
@@ -119,6 +121,14 @@ void add_import_options(CLI::App& command, ImportOptions& options) {
       .add_option("--settings", options.settings,
                   "Use these RenderSettings of a USD stage, by their name or their path")
       ->type_name("PRIM");
+  const auto add_layers = [&options](const std::string& names) {
+    std::ranges::move(layers_to_bake(parse_aovs(names)), std::back_inserter(options.layers));
+  };
+  add_parsed_option(command, "--bake-layers", add_layers,
+                    "Bake what these layers need of a USD stage: uv, rest, primvar:NAME, "
+                    "cryptomatte_asset or cryptomatte_instance, with commas between. Those of its "
+                    "own render variables are always baked")
+      ->type_name("LIST");
   add_allow_option(command, options.allowed);
   const auto set_time = [&options](const std::string& text) {
     options.frame = parse_number<double>(text);

@@ -24,9 +24,12 @@ std::string Pass::in(std::string path) const {
   if (path.find(kPlaceOfProduct) != std::string::npos) {
     if (!products_) throw BadInput("{}: only the file of a USD stage has products", path);
     const std::string whose = name().empty() ? "the stage" : "the pass " + name();
-    if (products_->empty())
-      throw BadInput("{}: {} has no product with a productName; name the file yourself", path,
-                     whose);
+    if (products_->empty()) {
+      throw BadInput(
+          "{}: {} has no product with a productName, or has a deep one that is not named "
+          "NAME.deep.exr; name the file yourself",
+          path, whose);
+    }
     if (products_->size() > 1) {
       throw BadInput(
           "{}: {} has the products {:.300}, and Ferry writes all their layers to one file; name "

@@ -21,6 +21,7 @@
 #include "scene/image_blob.h"
 #include "shading/shot/keyframes.h"
 #include "shading/shot/laid_lists.h"
+#include "shading/shot/primvar_layers.h"
 #include "shading/shot/printed_shot.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_images.h"
@@ -167,7 +168,8 @@ void ShotOptions::add_to(CLI::App& command) {
       });
   add("--aovs", fmt::format("{},", fmt::join(aov_names(), "|")),
       "Extra layers, with commas between. NAME=EXPRESSION is a light path expression, and a name "
-      "such as direct_* gives a layer for each light group. A list that starts with + adds to the "
+      "such as direct_* gives a layer for each light group. primvar:NAME is any primvar. A list "
+      "that starts with + adds to the "
       "shot's own",
       [this](Text text) {
         adds_aovs_ = text.starts_with('+');
@@ -218,9 +220,11 @@ ChosenShot ShotOptions::choose(std::span<const NamedShot> scene_shots, FrameNumb
 
   const ShotText no_changes("{}", as_plain_text(chosen.name));
   const ShotStack changes(texts.empty() ? std::vector{&no_changes} : texts);
-  chosen.shot = changes.lay_over(scene_shots, how, [&](size_t place, Shot& shot) {
+  const auto anchor = [&](size_t place, Shot& shot) {
     if (place + 1 < files.size()) anchor_images(shot, files[place]);
-  });
+  };
+  chosen.shot =
+      changes.lay_over(scene_shots, how, anchor, std::bind_front(&ShotOptions::warn_once, this));
   if (frame && chosen.shot.source_shutter) {
     if (reading == Reading::kBaked && !changes.is_animated()) {
       how.on_lost_motion("--frames",
@@ -264,6 +268,12 @@ ImportOptions ShotOptions::import_options_over(const ShotStack& texts, const Imp
                                                FrameNumber frame) const {
   ImportOptions options = with_choices(at_frame(given, frame), texts.source_choices());
   if (frame) options.versions = versions_;
+  // These change nothing else in a scene, so asking for the layer is enough.
+  for (const std::string_view matte : kBakedMattes) {
+    if ((aovs_ && std::ranges::count(aovs_->items(), matte) > 0) ||
+        ((!aovs_ || adds_aovs_) && texts.asks_for(matte, time_of(given, frame))))
+      options.mattes_of_shot.emplace_back(matte);
+  }
   // --time holds the source still while the shot's own camera and lights play.
   const bool is_held = given.frame && frame && texts.has_moves();
   options.forgoes_vectors = is_held || texts.blurs_by_hand();
@@ -288,7 +298,8 @@ bool ShotOptions::reads_alike(const ImportOptions& given, FrameNumber one,
                               FrameNumber other) const {
   const ImportOptions first = import_options(given, one);
   const ImportOptions second = import_options(given, other);
-  return first.frame == second.frame && first.has_shutter_of(second);
+  return first.frame == second.frame && first.has_shutter_of(second) &&
+         first.mattes_of_shot == second.mattes_of_shot;
 }
 
 ShotText::Laying ShotOptions::laying(const ImportOptions& given, FrameNumber frame) const {

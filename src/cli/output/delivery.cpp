@@ -12,6 +12,7 @@
 #include "cli/output/sequence_progress.h"
 #include "client/finishing/denoiser.h"
 #include "protocol/api/farm_report.h"
+#include "render/image/deep_image.h"
 #include "render/image/image_output.h"
 
 namespace ferry {
@@ -144,6 +145,7 @@ void Delivery::start_assembler(FarmClient& farm, const pb::JobInfo& job, bool is
   const bool keeps_image = viewer != nullptr || (!streams && !is_for_workers);
   arrival.assembler.emplace(farm, job,
                             ImageAssembler::Outputs{.final_exr = streams ? output_ : "",
+                                                    .deep_exr = deep_name_beside(output_),
                                                     .keeps_image = keeps_image,
                                                     .viewer = viewer,
                                                     .form = finishing_.form_for(fetchable(job))});
@@ -209,6 +211,7 @@ bool Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
   job = std::move(arrival.finished.info);
   std::optional<ImageAssembler>& assembler = arrival.assembler;
   DenoisedImage* const denoised = arrival.denoised;
+  if (assembler) assembler->commit_deep_exr();
   if (arrival.streams_exr && denoised != nullptr) {
     denoised->commit_exr();
   } else if (arrival.streams_exr) {
@@ -235,7 +238,8 @@ bool Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
       format_count(static_cast<double>(job.paths() - job.inherited_paths()) / wall_seconds));
   if (!output_.empty()) {
     const PixelRect window = assembler->shot().window();
-    print_note("Wrote {}: {}x{} at {}.\n", output_, window.width(), window.height(), speed);
+    print_note("Wrote {}: {}x{} at {}.\n", names_of_files(output_, assembler->shot()),
+               window.width(), window.height(), speed);
     if (const std::string warning = assembler->darkness().warning(); !warning.empty())
       print_note("warning: {}\n", warning);
   } else {

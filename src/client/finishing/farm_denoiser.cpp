@@ -122,7 +122,7 @@ void FarmDenoiser::await_last_tiles(pb::JobInfo job) {
           std::ranges::all_of(image_->blocks().tiles_read_by(block), is_final))
         ready.push_back(block);
     }
-    begun_.insert(ready.begin(), ready.end());
+    for (const uint32_t block : ready) begun_.emplace(block, begun_.size());
     side_by_side(ready.size(), kLanes, [&](size_t i) { begin(ready[i]); });
   }
   if (!has_looked_at_workers || !failed_.empty()) {
@@ -132,13 +132,21 @@ void FarmDenoiser::await_last_tiles(pb::JobInfo job) {
 }
 
 // Each denoiser has one block in hand and one waiting, however few lanes there are to fetch them.
-void FarmDenoiser::run_round(std::span<const uint32_t> blocks) {
+void FarmDenoiser::run_round(std::vector<uint32_t> blocks) {
+  // Those that began first are ready first, and the client writes them while the rest are denoised.
+  std::ranges::stable_sort(blocks, {}, [&](uint32_t block) {
+    return begun_.contains(block) ? begun_.at(block) : begun_.size();
+  });
   const size_t ahead = 2 * places_.size();
+  // No block is begun during its fetch or after it. Its worker would hold a place for it in vain.
+  std::vector<std::once_flag> beginnings(blocks.size());
   const auto begin_turn = [&](size_t turn) {
-    if (turn < blocks.size() && !begun_.contains(blocks[turn])) begin(blocks[turn]);
+    if (turn < blocks.size() && !begun_.contains(blocks[turn]))
+      std::call_once(beginnings[turn], [&] { begin(blocks[turn]); });
   };
   side_by_side(min(ahead, blocks.size()), kLanes, begin_turn);
   side_by_side(blocks.size(), min(kLanes, ahead), [&](size_t turn) {
+    std::call_once(beginnings[turn], [] {});
     fetch_block(blocks[turn]);
     begin_turn(turn + ahead);
   });

@@ -32,7 +32,7 @@ class FarmDenoiser {
   uint32_t choose_side(const Shot& shot, const DenoisePlan& plan) const;
   std::optional<std::string> deal(const pb::JobInfo& job);
   void await_last_tiles(pb::JobInfo job);
-  void run_round(std::span<const uint32_t> blocks);
+  void run_round(std::vector<uint32_t> blocks);
   void begin(uint32_t block);
   void fetch_block(uint32_t block);
   pb::ApiResponse ask(const std::string& worker, uint32_t block, bool only_begin);
@@ -44,7 +44,7 @@ class FarmDenoiser {
   pb::DenoiseRequest request_;       // What all the blocks' requests share.
   std::optional<DenoisedImage> image_;
   std::vector<std::vector<uint32_t>> missing_;  // For each block, the tiles whose pieces are due.
-  std::set<uint32_t> begun_;                    // Before the first round.
+  std::map<uint32_t, size_t> begun_;  // Before the first round, each with its place in that order.
   std::atomic<bool> is_abandoned_ = false;
 
   std::mutex mutex_;

@@ -7,6 +7,8 @@
 
 #include "base/error.h"
 #include "base/system/child_process.h"
+#include "render/image/layer_names.h"
+#include "shading/shot/aovs.h"
 
 namespace ferry {
 
@@ -14,11 +16,13 @@ extern const char* const kOcioScript;
 
 namespace {
 
-// Cryptomatte's channels are named like colours, but hold ids.
-std::vector<ChannelTriple> color_layers(const Image& image) {
+// Cryptomatte's channels are named like colours, but hold ids. The shadow catcher's are factors,
+// but an expression may have that name in a shot that lacks the layer.
+std::vector<ChannelTriple> color_layers(const Image& image, const Aovs& aovs) {
   std::vector<ChannelTriple> layers = {color_channels("")};
   for (const auto& [name, values] : image.channels) {
-    if (name.ends_with(".R") && !name.starts_with("Crypto"))
+    const bool is_factor = aovs.shadow_catcher && is_in_layer(name, kCatcherLayer);
+    if (name.ends_with(".R") && !name.starts_with("Crypto") && !is_factor)
       layers.push_back(color_channels(name.substr(0, name.size() - 2)));
   }
   return layers;
@@ -34,9 +38,9 @@ DisplaySignal OcioTransform::view(const Image& image) const {
   return signal;
 }
 
-void OcioTransform::convert(Image& image) const {
+void OcioTransform::convert(Image& image, const Aovs& aovs) const {
   nlohmann::json answer;
-  for (const ChannelTriple& layer : color_layers(image)) {
+  for (const ChannelTriple& layer : color_layers(image, aovs)) {
     std::vector<Rgb> colors = image.colors(layer);
     answer = run(image.color_space, colors);
     image.set_colors(layer, colors);

@@ -32,7 +32,7 @@ class OcioTransform {
   // The picture on the chosen display, through the chosen view.
   DisplaySignal view(const Image& image) const;
   // Converts every layer of colours to the chosen space, and leaves the data layers alone.
-  void convert(Image& image) const;
+  void convert(Image& image, const Aovs& aovs) const;
 
  private:
   nlohmann::json run(std::optional<ColorSpace> source, std::span<Rgb> colors) const;

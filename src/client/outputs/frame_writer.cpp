@@ -7,6 +7,7 @@
 #include "client/finishing/farm_denoiser.h"
 #include "client/jobs.h"
 #include "client/outputs/hallmark.h"
+#include "render/image/deep_image.h"
 #include "render/image/exr.h"
 #include "render/image/image_output.h"
 #include "render/image/png.h"
@@ -29,9 +30,18 @@ void fetch_all_tiles(FarmClient& farm, pb::JobInfo job, ImageAssembler& assemble
   }
 }
 
+// Returns the deep file that goes beside the target's, if there is one.
+std::optional<Outputs::Target> deep_target_beside(const Outputs::Target& target) {
+  const std::string path = deep_name_beside(target.path);
+  if (path.empty() || !parse_recorded_shot(target.bare_shot, "its shot").aovs.deep)
+    return std::nullopt;
+  return Outputs::Target{path, BlobId::of(bytes_of("deep " + target.recipe.hex()))};
+}
+
 // The workers denoise the image if they can. `one_whole_image` bounds the process's memory.
 void make_image_file(FarmClient& farm, const pb::JobInfo& job, const Outputs::Target& target,
-                     const std::filesystem::path& draft, std::mutex& one_whole_image) {
+                     const std::filesystem::path& draft, const std::filesystem::path& deep_draft,
+                     std::mutex& one_whole_image) {
   const bool is_exr = is_exr_name(target.path);
   const Shot shot = parse_recorded_shot(job.bare_shot(), "its shot");
   std::optional<FarmDenoiser> workers;
@@ -45,10 +55,17 @@ void make_image_file(FarmClient& farm, const pb::JobInfo& job, const Outputs::Ta
   if (!streams) lock.lock();
 
   ImageAssembler::Outputs outputs{.final_exr = streams && !workers ? draft.string() : "",
+                                  .deep_exr = deep_draft,
                                   .keeps_image = !streams && !workers};
   outputs.attributes[kHallmarkAttribute] = blank_hallmark(target.recipe);
   ImageAssembler assembler(farm, job, outputs);
-  const auto fetch_plain = [&] { fetch_all_tiles(farm, job, assembler); };
+  const auto fetch_plain = [&] {
+    fetch_all_tiles(farm, job, assembler);
+    if (deep_draft.empty()) return;
+    // A band of a deep image is as large as a small image.
+    const std::unique_lock band = streams ? std::unique_lock(one_whole_image) : decltype(lock)();
+    assembler.commit_deep_exr();
+  };
   Image* image = &assembler.image();
   if (workers) {
     DenoisedImage& denoised = workers->prepare(assembler, *target.denoising, draft, streams);
@@ -113,8 +130,12 @@ void FrameWriter::inspect(pb::SequenceOrder order, Done done) {
 }
 
 void FrameWriter::look_for(Target target, Done done) {
-  start([this, target = std::move(target)] { return Answer{place_->has(target)}; }, std::move(done),
-        {.trouble = kTooManyCalls});
+  const auto work = [this, target = std::move(target)] {
+    const std::optional<Target> deep = deep_target_beside(target);
+    const bool lacks_deep = deep && !place_->has(*deep);
+    return Answer{place_->has(target) && !lacks_deep};
+  };
+  start(work, std::move(done), {.trouble = kTooManyCalls});
 }
 
 void FrameWriter::write(uint32_t job, Target target, Done done) {
@@ -122,10 +143,17 @@ void FrameWriter::write(uint32_t job, Target target, Done done) {
     FarmClient farm(
         {.patience = kWriterPatience, .in_process = std::bind_front(&FrameWriter::ask, this)});
     const pb::JobInfo info = look_up_job(farm, job);
-    place_->put(
-        target,
-        [&](const auto& draft) { make_image_file(farm, info, target, draft, one_whole_image_); },
-        [&] { look_up_job(farm, job); });
+    const auto confirm = [&] { look_up_job(farm, job); };
+    // The deep file appears first, so whoever waits for the flat one then finds both.
+    const auto make = [&](const std::filesystem::path& draft) {
+      const auto make_both = [&](const std::filesystem::path& deep_draft) {
+        make_image_file(farm, info, target, draft, deep_draft, one_whole_image_);
+      };
+      if (const std::optional<Target> deep = deep_target_beside(target))
+        return place_->put(*deep, make_both, confirm);
+      make_both({});
+    };
+    place_->put(target, make, confirm);
     return Answer{true};
   };
   start(work, std::move(done), {.trouble = kTooManyCalls});

@@ -236,7 +236,7 @@ void ApiHandler::check_names(const Submission& submission, const std::shared_ptr
                       [this, shot, judge](const std::shared_ptr<const SceneIndex>& scene) {
                         context_.runtime.try_in(
                             Runtime::Pool::kCompute,
-                            [shot, scene] { ferry::check_names(*shot, scene->names()); }, judge);
+                            [shot, scene] { ferry::check_names(*shot, *scene); }, judge);
                       });
 }
 
@@ -304,7 +304,8 @@ void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) 
   if (board_.twin_of(record) == nullptr) {
     require_workers_for(submission);
     // Nothing is stored for a job that would be refused, unless an accepted one has lost it.
-    if (!board_.awaits_shot(blob_id(record.shot()))) board_.check_room(record);
+    if (submission.needs_a_place && !board_.awaits_shot(blob_id(record.shot())))
+      board_.check_room(record);
   }
   std::vector<BlobId> own_images;
   for (int i = static_cast<int>(record.scene_images()); i < record.images_size(); ++i) {

@@ -28,6 +28,8 @@ class ApiHandler {
     RecordedShots::Packed packed;  // Null if etcd is not to have the shot.
     // If it is set, it is called once the blobs are safe, and no job is made.
     std::function<void(const Reply&)> accept;
+    // A sequence's later frames need none in the queue, since they become jobs only in their turn.
+    bool needs_a_place = true;
   };
   struct SequenceRequest;
 

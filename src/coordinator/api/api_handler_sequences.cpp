@@ -76,9 +76,12 @@ void ApiHandler::take_next_reel(const std::shared_ptr<const SequenceRequest>& as
 // A repeat of the request may be under way beside this one, and add the same frames first.
 void ApiHandler::secure_reel(const std::shared_ptr<const SequenceRequest>& asked,
                              const std::shared_ptr<const NewReel>& reel, const Reply& reply) {
-  if (sequences_.twin_of(asked->request) == nullptr) {
+  const bool is_new = sequences_.twin_of(asked->request) == nullptr;
+  if (is_new) {
     check_fit(reel->first.record, &library_.find_kept(asked->request.scene()), membership_);
     if (membership_.can_take_new_data()) board_.check_room(reel->first.record);
+  } else {
+    check_fit(reel->record.needs(), &library_.find_kept(asked->request.scene()), membership_);
   }
   const auto accept = [this, asked, reel](const Reply& holding) {
     const Sequence* twin = sequences_.twin_of(asked->request);
@@ -90,7 +93,8 @@ void ApiHandler::secure_reel(const std::shared_ptr<const SequenceRequest>& asked
     take_next_reel(asked, holding);
   };
   const pb::JobRecord& needs = reel->record.needs();
-  secure_blobs({needs, reel->first.shot, reel->first.packed, accept}, holding_blobs(needs, reply));
+  secure_blobs({needs, reel->first.shot, reel->first.packed, accept, is_new},
+               holding_blobs(needs, reply));
 }
 
 }  // namespace ferry

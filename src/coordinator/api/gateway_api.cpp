@@ -74,6 +74,7 @@ void GatewayApi::serve(const pb::GatewayQuery& query, const Endpoint::Respond& s
 
 // A leader that has been deposed without knowing it could give a stale count, so the answer waits
 // for a linearizable read. A final count can never go stale, and is answered at once.
+// So is a denoising's first question, which names a worker and no tile. It wants only the shot.
 void GatewayApi::locate_tiles(const pb::LocateTiles& request, const Endpoint::Respond& respond) {
   if (are_final(request)) return respond(tile_locations(request));
   context_.election.confirm(refusals_to(respond).catching(
@@ -81,7 +82,8 @@ void GatewayApi::locate_tiles(const pb::LocateTiles& request, const Endpoint::Re
 }
 
 bool GatewayApi::are_final(const pb::LocateTiles& request) const {
-  if (!board_.jobs().contains(request.job()) || request.tiles().empty()) return false;
+  if (!board_.jobs().contains(request.job())) return false;
+  if (request.tiles().empty()) return !request.worker().empty();
   const Job& job = board_.find(request.job());
   const std::vector<uint32_t>& recorded = job.film().recorded();
   return std::ranges::all_of(request.tiles(), [&](uint32_t tile) {

@@ -92,7 +92,7 @@ bool BackupMaker::disowns(const std::string& key) const {
 void BackupMaker::note_removal(const StoreKeys::Backup& backup) {
   Election::Writes writes;
   discarded_.add(backup, writes);
-  context_.election.write(std::move(writes), [] {});
+  context_.history.write(std::move(writes));
 }
 
 void BackupMaker::review() {
@@ -142,7 +142,7 @@ void BackupMaker::end_term() {
   attempt_->stage = Stage::kEnding;
   context_.clock.record();
   const char* manner = attempt_->is_asked_without_pause ? kWithoutPause : "";
-  context_.election.write({{kKey, attempt_->backup.key() + manner}}, [this] {
+  context_.history.write({{kKey, attempt_->backup.key() + manner}}, [this] {
     context_.runtime.after({}, lifetime_.guard([this] { context_.election.start_over(); }));
   });
 }
@@ -189,7 +189,7 @@ void BackupMaker::have_it_read(uint64_t bytes) {
 
 void BackupMaker::finish(const Runtime::Task& done) {
   attempt_->stage = Stage::kEnding;
-  context_.election.write({{kKey, std::nullopt}}, [this, done] {
+  context_.history.write({{kKey, std::nullopt}}, [this, done] {
     context_.runtime.info("backup {} is in the store", attempt_->backup.name);
     end_attempt();
     done();
@@ -207,7 +207,7 @@ void BackupMaker::give_up(const std::string& why) {
   context_.runtime.warn("backup {} is given up: {}", attempt_->backup.name, why);
   Election::Writes writes = {{kKey, std::nullopt}};
   discarded_.add(attempt_->backup, writes);
-  context_.election.write(std::move(writes), [this, end] { discarded_.sweep(end); });
+  context_.history.write(std::move(writes), [this, end] { discarded_.sweep(end); });
 }
 
 void BackupMaker::end_attempt() {

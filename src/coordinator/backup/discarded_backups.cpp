@@ -22,7 +22,7 @@ DiscardedBackups::DiscardedBackups(LeaderContext& context, const Election::Entri
   }
   if (was_led_by_another_version(entries) &&
       std::erase_if(backups_, std::mem_fn(&StoreKeys::Backup::may_be_made_again)) > 0)
-    context.election.write({{kKey, record()}}, [] {});
+    context.history.write({{kKey, record()}});
 }
 
 std::string DiscardedBackups::record() const {

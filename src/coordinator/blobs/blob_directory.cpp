@@ -228,8 +228,8 @@ void BlobDirectory::require_room_for(const pb::BlobRef& blob, bool may_be_stale)
     const uint64_t free_bytes = context_.disks[worker].free;
     const uint64_t reserve =
         context_.disks.shortage_of({{worker, blob.bytes()}}, need_of(blob_id(blob))).kept;
-    context_.disks.want((max(blob.bytes() + reserve, free_bytes) - free_bytes) *
-                        membership_.writable().size());
+    context_.disks.pressure.want((max(blob.bytes() + reserve, free_bytes) - free_bytes) *
+                                 membership_.writable().size());
     throw NoRoom(fmt::format(
         "the disks are full: that of {} has {} free, and must keep {} for jobs and repairs",
         membership_[worker].record.name(), format_size(free_bytes), format_size(reserve)));

@@ -25,10 +25,11 @@ void BlobGc::review() {
     due_ = std::min(due_, ripening);
   if (context_.runtime.now() >= next_look_) {
     next_look_ = context_.runtime.now() + kUpkeepPeriod;
-    evicts_ = context_.store.exists() && !context_.store.is_failing &&
-              (context_.disks.is_short() || context_.disks.is_any_crowded(membership_.up()));
-    if (evicts_ &&
-        (context_.disks.is_short() || context_.disks.last_eviction() + kLeastSilence > last_start_))
+    evicts_ =
+        context_.store.exists() && !context_.store.is_failing &&
+        (context_.disks.pressure.is_short() || context_.disks.is_any_crowded(membership_.up()));
+    if (evicts_ && (context_.disks.pressure.is_short() ||
+                    context_.disks.pressure.last_eviction() + kLeastSilence > last_start_))
       due_ = {};
   }
   if (workers_left_ == 0 && context_.runtime.now() >= std::max(due_, not_before_)) start_sweep();
@@ -71,7 +72,7 @@ void BlobGc::judge(WorkerNumber worker, const pb::Offer& offer) {
   const bool knows_all = !context_.may_lack_records && !context_.farm.keeps_foreign_images();
   for (const BlobId& id : spare) {
     const bool makes_way = evicts_ && context_.store.has(id) && !is_in_use_(id);
-    if (makes_way) context_.disks.note_eviction();
+    if (makes_way) context_.disks.pressure.note_eviction();
     if (makes_way || (context_.holds.is_garbage(id) && knows_all)) {
       verdict.condemned.push_back(id);
     } else if (const auto witnesses = directory_.witnesses(id, worker);

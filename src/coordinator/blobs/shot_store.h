@@ -70,6 +70,8 @@ class ShotStore {
       const std::function<void(uint32_t job)>& on_loss = [](uint32_t) {});
 
  private:
+  friend class Invariants;
+
   struct Blob {
     bool is_needed(const IsUnfinished& is_unfinished) const;
 

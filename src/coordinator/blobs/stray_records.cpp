@@ -31,7 +31,7 @@ void StrayRecords::review() {
   if (kept_.empty() ||
       context_.runtime.now() - kept_.front().since < 2 * context_.options.keep_unused)
     return record_some();
-  context_.election.write({{key_of(kept_.front().found), std::nullopt}}, [] {});
+  context_.history.write({{key_of(kept_.front().found), std::nullopt}});
   kept_.pop_front();
 }
 
@@ -53,7 +53,7 @@ void StrayRecords::record_some() {
   if (record.ids().empty()) return;
   kept_.push_back({record.found(), now});
   context_.clock.record();
-  context_.election.write({{key_of(record.found()), record.SerializeAsString()}}, [] {});
+  context_.history.write({{key_of(record.found()), record.SerializeAsString()}});
 }
 
 }  // namespace ferry

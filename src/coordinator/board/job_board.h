@@ -89,6 +89,8 @@ class JobBoard {
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:
+  friend class Invariants;
+
   // A job whose records are of no use.
   struct SetAside {
     std::string why;

@@ -22,6 +22,8 @@ class JobList {
   void add_to_plan(uint64_t since, pb::Plan& plan) const;
 
  private:
+  friend class Invariants;
+
   struct Change {
     uint64_t revision;
     JobId job;

@@ -113,17 +113,17 @@ std::vector<uint32_t> Retention::images_in_the_way() {
     if (job.is_open()) tiles_in_use += tiles_of(job);
   }
   const uint64_t most_tiles = most_kept_tiles(membership_.writable(), membership_) / 2;
-  if (cached.empty() && (context_.disks.is_short() || tiles_in_use > 2 * most_tiles))
+  if (cached.empty() && (context_.disks.pressure.is_short() || tiles_in_use > 2 * most_tiles))
     cached = std::move(in_use);
   std::ranges::sort(cached, {}, [](const Job* job) { return job->record().ending_order(); });
   DiskLedger& disks = context_.disks;
-  const bool lacks_room = disks.is_short() || disks.is_any_crowded(membership_.up());
+  const bool lacks_room = disks.pressure.is_short() || disks.is_any_crowded(membership_.up());
   std::vector<uint32_t> numbers;
   for (const Job* job : cached) {
     if (tiles <= most_tiles && !(lacks_room && 2 * numbers.size() < cached.size())) break;
     numbers.push_back(job->record().number());
     tiles -= tiles_of(*job);
-    disks.note_eviction();
+    disks.pressure.note_eviction();
   }
   return numbers;
 }
@@ -140,7 +140,7 @@ bool Retention::do_disks_mislead() const {
 }
 
 bool Retention::are_disks_crowded() const {
-  if (context_.runtime.now() < context_.disks.last_lack() + kRepairDelay) return true;
+  if (context_.runtime.now() < context_.disks.pressure.last_lack() + kRepairDelay) return true;
   double used = 0;
   double free = 0;
   for (const WorkerNumber worker : workers_expected({})) {
@@ -347,7 +347,7 @@ void Retention::check_disks_for(const pb::JobRecord& record, uint64_t bytes,
   if (context_.store.exists())
     context_.disks.confirm_shortage(record.request_key(), membership_.writable());
   const uint64_t needed = max(taken + bytes, own > 0 ? max(taken + own + 1, 2 * (own + bytes)) : 0);
-  context_.disks.want(2 * copies() * (needed - spare));
+  context_.disks.pressure.want(2 * copies() * (needed - spare));
   if (!fits)
     throw NoRoom("the disks have no room for its images and shots until older ones have gone");
   throw NoRoom(
@@ -363,7 +363,7 @@ void Retention::give_up_strays_if_full() {
   const Instant now = context_.runtime.now();
   const std::optional<uint64_t> room = spare_room(workers_expected(kBootingTime));
   if (room.value_or(kLeastUsefulRoom) >= kLeastUsefulRoom &&
-      context_.disks.last_lack() < last_room_)
+      context_.disks.pressure.last_lack() < last_room_)
     last_room_ = now;
   if (now - last_room_ <= std::max(context_.options.limits.keep_images, kRepairDelay)) return;
   last_room_ = now;
@@ -444,21 +444,21 @@ void Retention::make_way(std::span<const Job* const> old, std::vector<uint32_t>&
   // With a store, workers are destroyed for good as a matter of course, so none is waited for.
   const Workers workers = workers_expected(context_.store.exists() ? Duration{} : kBootingTime);
   if (!spare_room(workers)) {
-    context_.disks.take_wanted(UINT64_MAX);
+    context_.disks.pressure.take_wanted(UINT64_MAX);
     return;
   }
   Workers absent = workers;
   std::erase_if(absent, [&](WorkerNumber worker) { return membership_.is_up(worker); });
   const uint64_t coming_back = room_for_images(membership_, absent);
-  const bool starves = context_.disks.is_starving() &&
-                       (absent.empty() || context_.disks.time_starving() >= kRecoveryTime);
+  const bool starves = context_.disks.pressure.is_starving() &&
+                       (absent.empty() || context_.disks.pressure.time_starving() >= kRecoveryTime);
   const uint64_t spare = room_for_images(membership_, membership_.writable()) + coming_back;
   const auto excess = [](uint64_t amount, uint64_t limit) { return amount - min(amount, limit); };
-  uint64_t wanted = context_.disks.take_wanted(2 * copies() * coming_back);
+  uint64_t wanted = context_.disks.pressure.take_wanted(2 * copies() * coming_back);
   // What lacks a copy waits for their room no longer than an accepted job does.
   std::erase_if(absent,
                 [&](WorkerNumber one) { return !membership_.is_briefly_down(one, kRecoveryTime); });
-  const uint64_t for_a_repair = excess(context_.disks.take_wanted_by_repairs(),
+  const uint64_t for_a_repair = excess(context_.disks.pressure.take_wanted_by_repairs(),
                                        2 * copies() * room_for_images(membership_, absent));
   if (context_.runtime.now() < next_making_way_) return;
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/error.h"
 #include "base/math/math.h"
 
 namespace ferry {
@@ -69,6 +70,7 @@ size_t BlobHolds::Table::apply(Change& change, size_t most) {
   const Instant ripening = now() + kGrace;
   for (size_t place = change.applied; place < change.applied + count; ++place) {
     Entry& entry = entries[change.blobs->ids[place]];
+    FERRY_ASSERT(change.is_hold || entry.holds > 0);
     if (change.kind == Kind::kScene) change_claim(entry, change, place);
     if (change.kind == Kind::kReplaceable) entry.replaceable_holds += change.is_hold ? 1 : -1;
     if (change.kind == Kind::kTransientShot) entry.transient_holds += change.is_hold ? 1 : -1;

@@ -86,6 +86,8 @@ class BlobHolds {
   Instant last_ripening() const { return table_->last_ripening; }
 
  private:
+  friend class Invariants;
+
   enum class Kind : uint8_t { kScene, kReplaceable, kShot, kTransientShot };
   // The holds on one blob by the scenes of one artist, or of none.
   struct Claim {

@@ -24,6 +24,9 @@ struct LeaderContext {
   // What workers' marks and copies of records go by. A restored farm has the id and the folder of
   // the one that it replaces, but nothing that the old one did after the backup is its own.
   uint64_t lineage() const { return claim.key().empty() ? farm.id() : hash_text(claim.key()); }
+  void save_farm(std::function<void()> done = [] {}) {
+    history.write({{FarmState::kKey, farm.serialized()}}, std::move(done));
+  }
 
   const CoordinatorOptions& options;
   Runtime& runtime;

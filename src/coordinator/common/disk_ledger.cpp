@@ -4,8 +4,6 @@
 #include <numeric>
 #include <set>
 
-#include "coordinator/common/refusals.h"
-
 namespace ferry {
 namespace {
 
@@ -166,17 +164,9 @@ bool DiskLedger::is_any_crowded(Workers workers) const {
 }
 
 void DiskLedger::confirm_shortage(const std::string& subject, Workers workers) {
-  const Instant now = runtime_.now();
-  std::erase_if(shortages_, [&](const auto& entry) { return now - entry.second > kMostSilence; });
-  const Instant since = shortages_.try_emplace(subject, now).first->second;
-  const auto is_stale = [&](WorkerNumber worker) {
-    return disks_[worker].measured_at < since + kReportDelay;
-  };
-  note_shortage();
-  const bool makes_way = now - last_eviction_ < 2 * kLeastSilence;
-  if (now - since < kMostSilence / 2 && (makes_way || std::ranges::any_of(workers, is_stale)))
-    throw NotYetKnown("the disks are being measured again");
-  shortages_.erase(subject);
+  Instant oldest = Instant::max();
+  for (const WorkerNumber worker : workers) oldest = std::min(oldest, disks_[worker].measured_at);
+  pressure.confirm_shortage(subject, oldest);
 }
 
 std::vector<double> DiskLedger::rooms_for_jobs(Workers workers, Measure measure) const {
@@ -253,18 +243,6 @@ void DiskLedger::set_aside_for_the_first(uint64_t bytes, Workers workers, Spread
     disk.for_the_first = static_cast<uint64_t>(parts[disk.volume]);
     disk.set_aside = static_cast<uint64_t>(min(parts[disk.volume], halves[disk.volume]));
   }
-}
-
-void DiskLedger::note_starving() {
-  if (!is_starving()) first_starving_ = runtime_.now();
-  last_starving_ = last_shortage_ = runtime_.now();
-}
-
-uint64_t DiskLedger::take_wanted(uint64_t coming_back) {
-  const uint64_t wanted = wanted_ - min(wanted_, coming_back);
-  wanted_ = 0;
-  if (wanted > 0) last_lack_ = runtime_.now();
-  return wanted;
 }
 
 }  // namespace ferry

@@ -2,10 +2,9 @@
 
 #include <map>
 #include <unordered_map>
-#include <utility>
 
+#include "coordinator/common/disk_pressure.h"
 #include "coordinator/common/room_apart.h"
-#include "coordinator/config/timing.h"
 #include "protocol/control.pb.h"
 
 namespace ferry {
@@ -35,8 +34,11 @@ class DiskLedger {
     Promise& operator=(const Promise&) = delete;
     ~Promise() { clear(); }
 
+    int64_t bytes_on(WorkerNumber worker) const {
+      return worker < bytes_.size() ? bytes_[worker] : 0;
+    }
     void add(WorkerNumber worker, int64_t bytes);
-    void clear(WorkerNumber worker) { add(worker, worker < bytes_.size() ? -bytes_[worker] : 0); }
+    void clear(WorkerNumber worker) { add(worker, -bytes_on(worker)); }
     void clear();
 
    private:
@@ -84,7 +86,7 @@ class DiskLedger {
     uint64_t lacking = 0;  // Times the number of volumes, which is what to `want`.
   };
 
-  explicit DiskLedger(const Runtime& runtime) : runtime_(runtime) {}
+  explicit DiskLedger(const Runtime& runtime) : pressure(runtime), runtime_(runtime) {}
 
   void hear(WorkerNumber worker, const pb::Heartbeat& heartbeat);
   Disk& operator[](WorkerNumber worker) { return disks_[worker]; }
@@ -124,15 +126,8 @@ class DiskLedger {
   // call.
   void confirm_shortage(const std::string& subject, Workers workers);
 
-  // Whether copies of what the store has should make way: a shortage is being confirmed, or the
-  // disk of one of these workers is nearly full of the farm's data.
-  bool is_short() const { return runtime_.now() - last_shortage_ < kReportingTime; }
+  // Whether the disk of one of these workers is nearly full of the farm's data.
   bool is_any_crowded(Workers workers) const;
-  void note_shortage() { last_shortage_ = runtime_.now(); }
-  // Notes that some are doing so. No shortage is confirmed until the disks have had time to show
-  // it.
-  void note_eviction() { last_eviction_ = runtime_.now(); }
-  Instant last_eviction() const { return last_eviction_; }
 
   // One that is down has the room that it last reported, and one that was never heard any amount.
   // Those on one volume have equal parts of it.
@@ -144,26 +139,12 @@ class DiskLedger {
   void set_aside_for_the_queue(uint64_t bytes, Workers workers, Spread spread);
   void set_aside_for_the_first(uint64_t bytes, Workers workers, Spread spread);
 
-  // Notes that an accepted job cannot start for want of room. Whatever may be deleted makes way.
-  void note_starving();
-  bool is_starving() const { return runtime_.now() < last_starving_ + kReportingTime; }
-  Duration time_starving() const {
-    return is_starving() ? runtime_.now() - first_starving_ : Duration{};
-  }
-
-  // Asks for old images to make way, after a refusal for want of so many bytes on all the disks.
-  void want(uint64_t bytes) { wanted_ = max(wanted_, bytes); }
-  // Returns what has been wanted since the last call, beyond what absent workers will bring back.
-  uint64_t take_wanted(uint64_t coming_back);
-  // When that was last more than nothing.
-  Instant last_lack() const { return last_lack_; }
-  // The same for a lacking copy that no disk has room for.
-  void want_for_a_repair(uint64_t bytes) { wanted_by_repairs_ = max(wanted_by_repairs_, bytes); }
-  uint64_t take_wanted_by_repairs() { return std::exchange(wanted_by_repairs_, 0); }
-
   Awaited awaited;
+  DiskPressure pressure;  // No figure of room depends on it.
 
  private:
+  friend class Invariants;
+
   // A worker measures its volume once a second, and knows only of its own writes in between. So the
   // ledger counts those of the others, whose promises end as soon as they report them.
   struct Volume {
@@ -195,14 +176,6 @@ class DiskLedger {
   std::optional<Spread> concession_;
   bool keeps_the_draining_ = false;
   bool has_news_ = false;
-  Instant first_starving_;
-  Instant last_starving_ = Instant::min();
-  Instant last_shortage_;
-  Instant last_eviction_;
-  uint64_t wanted_ = 0;
-  uint64_t wanted_by_repairs_ = 0;
-  Instant last_lack_ = Instant::min();
-  std::map<std::string, Instant> shortages_;  // When each was first seen.
 };
 
 }  // namespace ferry

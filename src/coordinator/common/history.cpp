@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "coordinator/common/record_kinds.h"
+
 namespace ferry {
 namespace {
 
@@ -9,6 +11,13 @@ constexpr int kMaxListed = 32;
 constexpr double kLatestNanosecond = 0x1p62;
 // A heartbeat that is late makes its worker's clock seem behind.
 constexpr double kSlackSeconds = 5;
+
+bool is_a_change(const Election::Writes& writes) {
+  return std::ranges::any_of(writes, [](const auto& entry) {
+    const std::optional<RecordKind> kind = kind_of_record(entry.first);
+    return !kind || kind->is_copied;
+  });
+}
 
 void unlist(pb::HistoryRecord& record, const pb::RecordCopy& copy) {
   auto& listed = *record.mutable_uncopied();
@@ -64,7 +73,7 @@ uint64_t History::next_serial() {
 }
 
 void History::write(Election::Writes writes, std::function<void()> done) {
-  if (writes.empty()) return election_.confirm(std::move(done));
+  if (!is_a_change(writes)) return write_uncopied(std::move(writes), std::move(done));
   const uint64_t serial = next_serial();
   std::vector<pb::RecordCopy> copies;
   for (const auto& [key, value] : writes) {
@@ -105,7 +114,7 @@ void History::close_gaps() {
   record_.clear_recalled();
   record_.mutable_spans()->DeleteSubrange(0, record_.spans_size() - 1);
   record_.mutable_spans(0)->set_first(0);
-  election_.write({{kKey, record_.SerializeAsString()}}, [] {});
+  write({{kKey, record_.SerializeAsString()}});
 }
 
 // Changes that were taken back are in no span until the gaps are closed, so until then only the

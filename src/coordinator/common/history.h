@@ -21,9 +21,16 @@ class History {
 
   History(Runtime& runtime, Election& election, const Election::Entries& entries = {});
 
-  // Like Election::write. Once the writes have committed, they are among `uncopied`.
+  // Writes records as Election::write does. If record_kinds.h says that any of them is copied, or
+  // does not know its kind, they are a change: all are among `uncopied` once they have committed.
   void write(
       Election::Writes writes, std::function<void()> done = [] {});
+  // Writes records that are not copied, whatever their kind. Use it only for what the next leader
+  // can do without, or can learn again from the workers.
+  void write_uncopied(
+      Election::Writes writes, std::function<void()> done = [] {}) {
+    election_.write(std::move(writes), std::move(done));
+  }
 
   // The change that has it may be yet to commit.
   uint64_t last_serial() const;

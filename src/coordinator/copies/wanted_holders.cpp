@@ -72,13 +72,14 @@ void ask_for_room(const Thing& thing, const CopySet& set, const Membership& memb
     return membership.adds_a_copy(set, one, thing.spread);
   };
   if (std::ranges::none_of(writable, is_apart)) return;
-  disks.want(thing.bytes * writable.size());
+  disks.pressure.want(thing.bytes * writable.size());
   const auto could_take_it = [&](WorkerNumber one) {
     return !is_apart(one) && !set.contains(one) && fits(thing, one, thing.need, membership);
   };
   if (thing.is_stored) return;
   if (std::ranges::none_of(writable, could_take_it)) {
-    if (thing.need >= Need::kRepair) disks.want_for_a_repair(thing.bytes * writable.size());
+    if (thing.need >= Need::kRepair)
+      disks.pressure.want_for_a_repair(thing.bytes * writable.size());
     return;
   }
   for (const WorkerNumber worker : writable) {

@@ -43,6 +43,7 @@ void FilmLedger::hear(WorkerNumber worker, const pb::JobReport& report) {
     const auto is_own = [&](const Copy& copy) { return copy.worker == worker; };
     copies.erase(std::remove_if(copies.begin(), copies.end(), is_own), copies.end());
   }
+  FERRY_ASSERT(reported.size() <= states_);
   states_ -= reported.size();
   reported.clear();
   for (int i = 0; i < min(report.tiles_size(), report.samples_size()); ++i) {

@@ -129,6 +129,8 @@ class FilmLedger {
   void plan_for(WorkerNumber worker, uint64_t since, pb::JobPlan& plan) const;
 
  private:
+  friend class Invariants;
+
   struct Copy {
     WorkerNumber worker = kNoWorker;
     uint32_t samples = 0;

@@ -58,19 +58,26 @@ void BlobReader::locate(const pb::LocateBlob& blob, const Reply& reply, const Wi
   std::optional<Region> region;
   if (blob.has_region()) {
     region.emplace(blob_id(blob.scene()), blob.region());
-    if (const auto known = holders_.find(*region); known != holders_.end())
-      return then(known->second);
+    const auto known = holders_.find(*region);
+    if (known != holders_.end() && !is_cut_off_from_all(known->second)) return then(known->second);
   }
   pb::GatewayQuery query;
   *query.mutable_locate_blob() = blob;
   context_.ask_leader(
-      std::move(query), reply, [this, region, then](const pb::GatewayAnswer& found) {
+      std::move(query), reply, [this, region, reply, then](const pb::GatewayAnswer& found) {
         std::vector<Address> sources(found.sources().begin(), found.sources().end());
         if (sources.empty()) throw RefusedForNow("no worker that is up has the blob");
+        // Waiting for each in turn would only keep the client from another gateway.
+        if (is_cut_off_from_all(sources))
+          return reply.try_again("this coordinator is cut off from the holders of a blob");
         if (holders_.size() >= kMostRegionsRemembered) holders_.clear();
         if (region && found.store().empty()) holders_[*region] = sources;
         then(std::move(sources));
       });
+}
+
+bool BlobReader::is_cut_off_from_all(const std::vector<Address>& sources) const {
+  return std::ranges::all_of(sources, std::bind_front(&GatewayContext::is_cut_off_from, &context_));
 }
 
 void BlobReader::read_from_any(std::vector<Address> sources, const pb::Request& read,

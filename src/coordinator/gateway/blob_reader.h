@@ -20,6 +20,7 @@ class BlobReader {
   using WithSources = std::function<void(std::vector<Address>)>;
 
   void locate(const pb::LocateBlob& blob, const Reply& reply, const WithSources& then);
+  bool is_cut_off_from_all(const std::vector<Address>& sources) const;
   void read_from_any(std::vector<Address> sources, const pb::Request& read, bool follows_damage,
                      const Reply& reply);
   void inspect(const Address& source, const Runtime::Task& then);

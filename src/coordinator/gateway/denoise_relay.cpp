@@ -34,13 +34,13 @@ void relay_denoise(GatewayContext& context, const pb::DenoiseRequest& request, c
   if (!request.block().has_denoising()) throw BadInput("the block needs its `denoising`");
   pb::GatewayQuery query;
   query.mutable_locate_tiles()->set_job(request.job());
+  query.mutable_locate_tiles()->set_worker(request.worker());
   context.ask_leader(query, reply, [&context, query, request, reply](const pb::GatewayAnswer& job) {
     const Shot shot = parse_recorded_shot(job.tiles().bare_shot(), "a job's shot");
     const std::vector<uint32_t> tiles =
         DenoiseBlocks(shot, request.block()).tiles_read_by(request.block().number());
     pb::GatewayQuery places = query;
     places.mutable_locate_tiles()->mutable_tiles()->Add(tiles.begin(), tiles.end());
-    places.mutable_locate_tiles()->set_worker(request.worker());
     const auto go_on = [&context, request, reply, count = std::ssize(tiles),
                         samples = shot.samples](pb::GatewayAnswer found) {
       if (std::ranges::count(found.tiles().tiles(), samples, &pb::TileLocations::Tile::samples) <

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "render/image/allowed_attribute.h"
+#include "render/image/deep_image.h"
 #include "render/image/exr.h"
 #include "render/proof.h"
 #include "scene/scene_index.h"
@@ -36,8 +37,16 @@ std::set<uint32_t> tiles_in(const google::protobuf::RepeatedField<uint32_t>& til
   return {tiles.begin(), tiles.end()};
 }
 
-uint64_t developed_bytes(const Shot& shot, const PixelRect& rect) {
-  return rect.area() * image_header(shot, {}).channels.size() * sizeof(float);
+bool is_for_deep(const pb::BandRequest& request) { return request.deep() != 0; }
+
+Image header_of_band(const Shot& shot, const BlobId& scene, bool is_deep) {
+  const Image flat = image_header(shot, scene);
+  return is_deep ? deep_header(flat) : flat;
+}
+
+uint64_t developed_bytes(const pb::BandRequest& request, const Shot& shot, const PixelRect& rect) {
+  return rect.area() * header_of_band(shot, {}, is_for_deep(request)).channels.size() *
+         sizeof(float);
 }
 
 // The rows of the band that the answer has.
@@ -46,7 +55,8 @@ PixelRect rows_for(const pb::BandRequest& request, const Shot& shot, PixelRect b
     throw BadInput("band {} has no row {}", request.band(), request.first_row());
   band.y0 += request.first_row();
   if (request.most_rows() == 0) return band;
-  const uint64_t room = max<uint64_t>(1, kBandBytes * band.height() / developed_bytes(shot, band));
+  const uint64_t room =
+      max<uint64_t>(1, kBandBytes * band.height() / developed_bytes(request, shot, band));
   band.y1 =
       band.y0 + static_cast<uint32_t>(min<uint64_t>(room, min(request.most_rows(), band.height())));
   return band;
@@ -95,7 +105,7 @@ struct ImageApi::Band {
   // This is too slow to run on the loop.
   void develop_states(const pb::ApiResponse& response) {
     const FilmLayout layout(shot);
-    if (image.channels.empty()) image = image_header(shot, scene).blank(rect);
+    if (image.channels.empty()) image = header_of_band(shot, scene, is_deep).blank(rect);
     for (const std::string& state : response.states()) {
       const TileStateName name = name_of_tile_state(bytes_of(state));
       TileSums sums(tiles.rect(name.tile), layout);
@@ -112,7 +122,7 @@ struct ImageApi::Band {
   }
 
   std::string encode() {
-    if (!index.empty()) FilmParts(shot).list_objects(object_names_in(index), image);
+    if (!index.empty()) FilmParts(shot).list_names(index, image);
     add_allowed_attribute(allowed, image);
     return std::string(text_of(encode_exr(image)));
   }
@@ -134,6 +144,7 @@ struct ImageApi::Band {
   uint64_t bytes;
   Reply reply;  // To the latest request for it.
   Instant asked_at;
+  bool is_deep = false;
   bool is_taken_over = false;
   bool is_over = false;
   std::weak_ptr<Gathering> gathering;
@@ -177,6 +188,8 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   const Shot shot = shot_of(job);
   const TileGrid tiles = film_tiles(shot.window());
   if (request.band() >= tiles.rows()) throw BadInput("the job has no band {}", request.band());
+  if (is_for_deep(request) && !shot.aovs.deep)
+    throw BadInput("the job has no deep image, since its shot's aovs lack \"deep\"");
   const uint32_t first = request.band() * tiles.columns();
   PixelRect rect = tiles.rect(first);
   const uint32_t wanted = request.most_tiles() > 0 ? request.most_tiles() : tiles.columns();
@@ -184,16 +197,16 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
   rect.x1 = tiles.rect(end - 1).x1;
   rect = rows_for(request, shot, rect);
 
-  uint64_t bytes = developed_bytes(shot, rect);
+  uint64_t bytes = developed_bytes(request, shot, rect);
   if (bytes > kBandBytes) {
     throw BadInput(
         "the frame is too wide for a coordinator to develop; use `ferry wait {} -o FILE`",
         request.job());
   }
   std::erase_if(bands_, [](const std::weak_ptr<Band>& band) { return band.expired(); });
-  if (take_over_band(request.job(), rect, reply)) return;
-  const bool has_manifest =
-      request.band() == 0 && request.first_row() == 0 && FilmParts(shot).lists_objects();
+  if (take_over_band(request, rect, reply)) return;
+  const bool has_manifest = !is_for_deep(request) && request.band() == 0 &&
+                            request.first_row() == 0 && FilmParts(shot).lists_names();
   if (has_manifest) bytes = min(bytes + job.index().bytes(), kBandBytes);
   uint64_t in_hand = bytes;
   for (const std::weak_ptr<Band>& other : bands_) {
@@ -203,6 +216,7 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
 
   const auto band = std::make_shared<Band>(Band{request.job(), blob_id(job.index()), shot, rect,
                                                 tiles, end, bytes, reply, context_.runtime.now()});
+  band->is_deep = is_for_deep(request);
   band->allowed = job.allowed();
   bands_.push_back(band);
   const Reply answer(std::bind_front(&Band::answer, band));
@@ -215,11 +229,13 @@ void ImageApi::start_band(const pb::BandRequest& request, const pb::TileLocation
 
 // Slow disks may never give a whole band in the time that a request has. So the work outlasts a
 // request that is turned away, and its repeat takes it over.
-bool ImageApi::take_over_band(uint32_t job, const PixelRect& rect, const Reply& reply) {
+bool ImageApi::take_over_band(const pb::BandRequest& request, const PixelRect& rect,
+                              const Reply& reply) {
   const Instant now = context_.runtime.now();
   for (const std::weak_ptr<Band>& entry : bands_) {
     const std::shared_ptr<Band> band = entry.lock();
-    if (!band || band->is_over || band->job != job || band->rect != rect ||
+    if (!band || band->is_over || band->job != request.job() ||
+        band->is_deep != is_for_deep(request) || band->rect != rect ||
         now - band->asked_at < Reply::kTimeout)
       continue;
     band->reply = reply;

@@ -28,7 +28,7 @@ class ImageApi {
                      const std::shared_ptr<Gathering>& gathering);
   void make_room(const std::shared_ptr<Gathering>& growing, uint64_t bytes);
   void start_band(const pb::BandRequest& request, const pb::TileLocations& job, const Reply& reply);
-  bool take_over_band(uint32_t job, const PixelRect& rect, const Reply& reply);
+  bool take_over_band(const pb::BandRequest& request, const PixelRect& rect, const Reply& reply);
   void develop_band(const std::shared_ptr<Band>& band, uint32_t first_tile, const Reply& reply);
 
   GatewayContext& context_;

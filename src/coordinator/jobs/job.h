@@ -136,6 +136,8 @@ class Job : public RecordedJob {
   pb::Explanation explain() const;
 
  private:
+  friend class Invariants;
+
   static constexpr const char* kNotYetPlaced = "it is about to be given its place";
 
   bool is_piloting() const { return pilot_ && pilot_->stage().is_traced(); }

@@ -74,7 +74,7 @@ std::string Job::obstacle() const {
     return fmt::format("{}. Besides, {}", host().describe_loss(), loss_.why);
   if (!host().is_whole())
     return host().is_missing_blobs() ? host().describe_loss() : host().describe_wait();
-  if (membership_.writable().empty()) return "no worker is up that can write to its disk";
+  if (membership_.writable().empty()) return membership_.describe_lack_of_writers();
   if (lacks_a_blob()) return loss_.why;
   if (stalls_.is_resting()) return stalls_.reason();
   return {};

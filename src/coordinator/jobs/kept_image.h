@@ -75,6 +75,8 @@ class KeptImage {
   bool returns_to_the_workers(bool needs_tracing);
 
  private:
+  friend class Invariants;
+
   bool is_audited() const { return audited_at_ == membership_.copies_revision(); }
   bool may_repair() const;
   bool may_have_more(WorkerNumber worker) const;

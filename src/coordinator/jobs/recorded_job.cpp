@@ -64,7 +64,7 @@ void RecordedJob::save(std::span<const uint32_t> counts, std::function<void()> o
         on_commit();
       });
   if (is_ending()) return context_.history.write(std::move(writes), take_counts);
-  context_.election.write(std::move(writes), take_counts);
+  context_.history.write_uncopied(std::move(writes), take_counts);
 }
 
 void RecordedJob::end(pb::JobRecord::Ending ending, const std::string& failure, bool is_bad_input) {

@@ -168,11 +168,11 @@ void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
 
 void Membership::save(const Member& member) {
   const pb::WorkerRecord& record = member.record;
-  context_.election.write({{record_key(record.number()), record.SerializeAsString()}},
-                          [this, number = record.number(), session = record.session()] {
-                            members_[number].recorded =
-                                members_[number].record.session() == session;
-                          });
+  context_.history.write_uncopied({{record_key(record.number()), record.SerializeAsString()}},
+                                  [this, number = record.number(), session = record.session()] {
+                                    members_[number].recorded =
+                                        members_[number].record.session() == session;
+                                  });
 }
 
 void Membership::set_draining(WorkerNumber worker, bool draining) {

@@ -326,6 +326,10 @@ std::string Membership::describe_lack_of_room() const {
   return "only one failure domain has room; free some in another, or add a worker there";
 }
 
+std::string Membership::describe_lack_of_writers() const {
+  return up_.empty() ? "no worker is up" : "no worker is up that can write to its disk";
+}
+
 void Membership::require_writers() const {
   if (can_take_new_data()) return;
   constexpr const char* kTooFew = "too few workers are up that can write to their disks";

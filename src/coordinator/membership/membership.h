@@ -171,6 +171,8 @@ class Membership {
     return has_enough_writers() && !is_in_one_domain(spread_of_jobs()) && conceded_.copies > 1;
   }
   void require_writers() const;
+  // Why `writable` is empty.
+  std::string describe_lack_of_writers() const;
   // Why it has no room to keep new data apart, though it has the workers, or an empty string.
   std::string describe_lack_of_room() const;
   // The lowest number of a worker in its failure domain.
@@ -214,6 +216,8 @@ class Membership {
   pb::WorkerInfo info(WorkerNumber worker) const;
 
  private:
+  friend class Invariants;
+
   // The facts that are looked up for every tile and region, packed together for the CPU's cache.
   struct Traits {
     Standing standing = Standing::kSilent;

@@ -49,7 +49,7 @@ void Inheritance::review() {
     record();
   } else if (found_.empty()) {
     while (records_ > 0)
-      context_.election.write({{kPrefix + std::to_string(--records_), std::nullopt}}, [] {});
+      context_.history.write({{kPrefix + std::to_string(--records_), std::nullopt}});
   }
   found_ = {};
 }
@@ -59,11 +59,11 @@ void Inheritance::record() {
   context_.store.disowned.insert(found_.begin(), found_.end());
   for (std::span<const uint64_t> rest(found_); !rest.empty();) {
     const auto some = rest.first(min(rest.size(), kGenerationsInARecord));
-    context_.election.write(
-        {{kPrefix + std::to_string(records_++), std::string(text_of(bytes_of(some)))}}, [] {});
+    context_.history.write(
+        {{kPrefix + std::to_string(records_++), std::string(text_of(bytes_of(some)))}});
     rest = rest.subspan(some.size());
   }
-  context_.election.write({{StoreClaim::kInheritingKey, std::nullopt}}, [] {});
+  context_.history.write({{StoreClaim::kInheritingKey, std::nullopt}});
   is_settled_ = true;
 }
 

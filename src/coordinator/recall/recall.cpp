@@ -84,7 +84,7 @@ void Recall::review() {
   std::erase_if(unchecked_, is_gone);
   if (context_.farm.lacks_keepers() && awaited_keepers().empty()) {
     context_.farm.set_lacks_keepers(false);
-    context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
+    context_.save_farm();
   }
   if ((context_.farm.has_gone_back() || stamps_.are_kept()) &&
       std::ranges::all_of(membership_.known(),
@@ -92,7 +92,7 @@ void Recall::review() {
     context_.history.close_gaps();
     stamps_.erase_all();
     context_.farm.set_has_gone_back(false);
-    context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
+    context_.save_farm();
   }
   const auto runs = [&](const auto& entry) { return membership_.seems_to_run(entry.first); };
   const bool is_due = context_.runtime.now() >= next_try_ && std::ranges::any_of(unchecked_, runs);

@@ -35,12 +35,12 @@ void Stamps::begin() {
   if (are_kept()) return;
   Election::Writes writes;
   add(*keys_.emplace().first, 0, writes);
-  context_.election.write(std::move(writes), [] {});
+  context_.history.write(std::move(writes));
 }
 
 void Stamps::erase_all() {
   for (const std::string& key : std::exchange(keys_, {}))
-    context_.election.write({{kPrefix + key, std::nullopt}}, [] {});
+    context_.history.write({{kPrefix + key, std::nullopt}});
 }
 
 // A flood of new jobs would otherwise leave stamps without end.

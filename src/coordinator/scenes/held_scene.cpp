@@ -353,8 +353,8 @@ void HeldScene::hold_blobs(const SceneIndex& index) {
   known_blobs_ = std::make_shared<const BlobHolds::SceneBlobs>(BlobHolds::SceneBlobs{
       blobs_of(index), disk_bytes_of(index, placement(), membership_.up().size())});
   if (!BlobFilter::decode(recorded_filter_)) {
-    context_.election.write(
-        {{kFilterPrefix + record_.index().id(), BlobFilter(known_blobs_->ids).encoded()}}, [] {});
+    context_.history.write(
+        {{kFilterPrefix + record_.index().id(), BlobFilter(known_blobs_->ids).encoded()}});
   }
   recorded_filter_ = std::string();
   blobs_ = context_.holds.hold_scene(known_blobs_, artist_);
@@ -442,9 +442,7 @@ Election::Writes HeldScene::record_to_save() {
   return {{kPrefix + record_.index().id(), record_.SerializeAsString()}};
 }
 
-void HeldScene::save() {
-  context_.election.write(record_to_save(), [] {});
-}
+void HeldScene::save() { context_.history.write_uncopied(record_to_save()); }
 
 bool HeldScene::is_fully_copied() const {
   return copies_.count_short_of_copies() == 0 && staying_common_copies_ >= copies_.spread().copies;

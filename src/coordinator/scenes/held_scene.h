@@ -176,6 +176,8 @@ class HeldScene {
   void add_to_plan(WorkerNumber worker, uint64_t since, pb::Plan& plan) const;
 
  private:
+  friend class Invariants;
+
   uint64_t replica_bytes(WorkerNumber worker) const;
   bool lacks_only_reports() const;
   // No plan has a scene copied that is still being uploaded.

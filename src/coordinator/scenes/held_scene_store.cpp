@@ -103,7 +103,7 @@ size_t HeldScene::count_first_holders() const {
 
 std::string HeldScene::describe_wait() const {
   if (!can_be_fetched() || awaits_reports()) return "waiting for the workers to report";
-  if (membership_.writable().empty()) return "no worker is up that can write to its disk";
+  if (membership_.writable().empty()) return membership_.describe_lack_of_writers();
   std::string why = context_.store.trouble;
   if (!why.empty()) {
     why = ", which is in trouble: " + why;

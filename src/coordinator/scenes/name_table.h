@@ -37,6 +37,8 @@ class NameTable {
   void erase_all_of(const std::string& id, History& history);
 
  private:
+  friend class Invariants;
+
   void remember(const std::string& name, const pb::NameRecord& record);
   void forget(const std::string& name);
 

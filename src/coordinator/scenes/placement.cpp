@@ -288,7 +288,7 @@ void check_capacity(const std::map<WorkerNumber, Burden>& burdens, const Members
       format_size(fullest.needed), membership[fullest.worker].record.name(), format_size(free),
       format_size(fullest.kept));
   if (fullest.needed + kDiskReserve > free + fullest.used) throw BadInput("{}", why);
-  membership.disks().want(fullest.lacking);
+  membership.disks().pressure.want(fullest.lacking);
   throw NoRoom(why);
 }
 

@@ -268,6 +268,7 @@ void RegionCopies::survey(uint32_t region, Holders& sound) {
   suppliers_[region] = supplier != sound.end() ? *supplier : servers_[region];
   if (const WorkerNumber fetcher = fetcher_of(region); fetcher != kNoWorker)
     holding(fetcher).revision = context_.plan.stamp();
+  FERRY_ASSERT(!is_short_[region] || short_of_copies_ > 0);
   if (is_short_[region]) --short_of_copies_;
   is_short_[region] = membership_.staying_copies_among(sound, spread()) < spread().copies;
   if (is_short_[region]) ++short_of_copies_;

@@ -84,6 +84,8 @@ class RegionCopies {
   std::set<std::string> take_forgotten_holders() { return std::exchange(forgotten_holders_, {}); }
 
  private:
+  friend class Invariants;
+
   // How far a worker is with getting its regions back after a restart.
   enum class Return : uint8_t { kOver, kUnchecked, kFetching };
   struct Holding {
@@ -100,6 +102,7 @@ class RegionCopies {
     explicit Queue(size_t regions) : is_queued_(regions) {}
 
     bool empty() const { return regions_.empty(); }
+    bool contains(uint32_t region) const { return is_queued_[region]; }
     void add(uint32_t region);
     uint32_t take();
 

@@ -55,9 +55,7 @@ void RollbackDetector::hear(const pb::Heartbeat& heartbeat) {
   }
 }
 
-void RollbackDetector::save() {
-  context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, [] {});
-}
+void RollbackDetector::save() { context_.save_farm(); }
 
 void RollbackDetector::review() {
   FarmState& farm = context_.farm;

@@ -60,7 +60,7 @@ SceneLibrary::SceneLibrary(LeaderContext& context, const Membership& membership,
     if (const auto scene = scenes_.find(key.substr(key.find('/') + 1)); scene != scenes_.end()) {
       scene->second.set_recorded_filter(text);
     } else {
-      context.election.write({{key, std::nullopt}}, [] {});
+      context.history.write({{key, std::nullopt}});
     }
   }
   choose_hosts(scenes_);
@@ -206,7 +206,7 @@ bool SceneLibrary::is_unwanted(const HeldScene& scene, bool in_a_crowd) const {
   Duration keep = context_.options.keep_unused;
   // An abandoned push keeps the room that it was given, until the farm lacks room.
   const bool is_in_the_way =
-      !scene.record().was_held() && context_.disks.last_lack() > scene.last_use();
+      !scene.record().was_held() && context_.disks.pressure.last_lack() > scene.last_use();
   if (in_a_crowd || is_in_the_way) keep = std::min(keep, kKeepUnusedInACrowd);
   return scene.record().removed() || (!names_.is_named(scene.record().index().id()) &&
                                       context_.runtime.now() - scene.unused_since() >= keep);

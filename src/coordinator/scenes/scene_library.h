@@ -85,6 +85,8 @@ class SceneLibrary {
   }
 
  private:
+  friend class Invariants;
+
   // One request of a push, on its way through the steps that are too long for the loop.
   struct Push {
     pb::PushRequest request;

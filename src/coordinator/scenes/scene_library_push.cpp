@@ -255,7 +255,7 @@ void SceneLibrary::check_room_for(const pb::SceneRecord& record, uint64_t on_one
   } catch (const NoDiskShare&) {
     if (!is_counted) throw NotYetKnown("the blobs of {}'s scenes are being counted", artist);
     context_.disks.confirm_shortage(record.index().id(), membership_.writable());
-    context_.disks.want(max<uint64_t>(record.new_bytes(), 1));
+    context_.disks.pressure.want(max<uint64_t>(record.new_bytes(), 1));
     throw;
   }
 }
@@ -295,9 +295,9 @@ void SceneLibrary::add(const Push& push, const Placement& placement, const Newco
   encode_placement(placement, record);
   if (record.ByteSizeLong() > Transaction::kMaxBytes / 2)
     throw BadInput("the scene has too many regions and shot images to record");
-  context_.election.write({{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()},
-                           {HeldScene::kStandingPrefix + index.id().hex(), std::nullopt}},
-                          [] {});
+  context_.history.write_uncopied(
+      {{HeldScene::kPrefix + index.id().hex(), record.SerializeAsString()},
+       {HeldScene::kStandingPrefix + index.id().hex(), std::nullopt}});
   catalog_revision_ = context_.plan.stamp_urgent();
   scenes_.try_emplace(index.id().hex(), context_, membership_, std::move(record),
                       catalog_revision_);

@@ -55,14 +55,15 @@ void SceneShelf::make_room() {
   DiskLedger& disks = context_.disks;
   next_eviction_ = context_.runtime.now() + kUpkeepPeriod;
   std::vector<HeldScene*> scenes;
-  if (!context_.store.is_failing && (disks.is_short() || disks.is_any_crowded(membership_.up()))) {
+  if (!context_.store.is_failing &&
+      (disks.pressure.is_short() || disks.is_any_crowded(membership_.up()))) {
     for (auto& [id, scene] : library_.scenes()) {
       if (!scene.is_shelved()) scenes.push_back(&scene);
     }
   }
   std::ranges::stable_sort(scenes, {},
                            [](const HeldScene* scene) { return scene->record().used_at(); });
-  if (!scenes.empty() && !disks.is_short()) scenes.pop_back();
+  if (!scenes.empty() && !disks.pressure.is_short()) scenes.pop_back();
   std::erase_if(scenes, [](const HeldScene* scene) { return !scene->can_do_without_workers(); });
   if (scenes.empty()) {
     evictions_ = 1;
@@ -70,7 +71,7 @@ void SceneShelf::make_room() {
   }
   scenes.resize(min(scenes.size(), evictions_));
   for (HeldScene* scene : scenes) shelve(*scene);
-  disks.note_eviction();
+  disks.pressure.note_eviction();
   evictions_ = 2 * scenes.size();
   next_eviction_ = context_.runtime.now() + kLeastSilence;
 }
@@ -125,7 +126,7 @@ void SceneShelf::place(const std::shared_ptr<const SceneIndex>& index,
       return;
     if (!choice.value->fits_the_disks(membership_, need)) {
       if (!dealing.cramped_since) dealing.cramped_since = context_.runtime.now();
-      context_.disks.note_starving();
+      context_.disks.pressure.note_starving();
       throw RefusedForNow(
           "the workers' disks have no room for it yet; add workers, or wait for other jobs");
     }

@@ -39,7 +39,8 @@ void JobRoom::review(const std::map<uint32_t, Job*>& jobs, const std::vector<uin
   concessions_.review(demands);
   // What keeps the first job from its room may stay, as a paused job's tiles do.
   const Demand* first = serve_the_first(demands);
-  if (first != nullptr && context_.disks.is_starving() && now - last_moving_ >= kRecoveryTime) {
+  if (first != nullptr && context_.disks.pressure.is_starving() &&
+      now - last_moving_ >= kRecoveryTime) {
     turns_.send_back(first->number(), now);
     last_moving_ = now;
   }
@@ -122,7 +123,7 @@ bool JobRoom::grant(std::vector<Demand>& demands, const RoomSupply& supply,
       demand->room.lack =
           "the workers' disks have no room for its image until other jobs have ended, or older "
           "images have gone";
-      context_.disks.note_shortage();
+      context_.disks.pressure.note_shortage();
       continue;
     }
     if (joins_others && tiles + demand->job->record().tiles() > kSlackForTiles * most_tiles) {
@@ -166,9 +167,9 @@ const Demand* JobRoom::serve_the_first(std::vector<Demand>& demands) const {
                                 membership_.writable(), membership_.spread_of_jobs());
   if (first != nullptr) {
     disks.awaited.scene = first->job->host().id();
-    if (!first->room.lack.empty()) disks.note_starving();
+    if (!first->room.lack.empty()) disks.pressure.note_starving();
   }
-  const bool starves = first != nullptr && first->room.share == 0 && disks.is_starving();
+  const bool starves = first != nullptr && first->room.share == 0 && disks.pressure.is_starving();
   for (Demand& demand : demands) {
     demand.room.yields_its_scene =
         demand.room.is_too_large || (starves && &demand != first && demand.room.share == 0);

@@ -55,7 +55,7 @@ Shot shot_at(const std::string& json, int frame, const pb::SequenceOrder& order,
   check_layers(shot, source);
   if (const std::optional<double> shutter = text.shutter_at(frame)) shot.exr.shutter = shutter;
   shot.exr.frame.reset();  // Its job is given that, so that the edits stay short.
-  check_names(shot, index.names());
+  check_names(shot, index);
   const uint64_t bytes = bytes_to_finish(shot, denoising_of(order));
   if (!is_exr_name(order.write()) && bytes > kMostBytesToFinish) {
     throw BadInput("{}: the farm makes no PNG of so many pixels and layers; write an EXR",

@@ -230,7 +230,7 @@ Outputs::Target Sequence::target_of(uint32_t place, const pb::JobRecord& job,
   const std::string recipe =
       fmt::format("{} {} {:016x} {}{}", body_of(context_.library, job.scene()), shot, kernel,
                   order.denoise(), order.denoising().SerializeAsString());
-  return {path_of(place), BlobId::of(bytes_of(recipe)), denoising_of(order)};
+  return {path_of(place), BlobId::of(bytes_of(recipe)), denoising_of(order), job.bare_shot()};
 }
 
 void Sequence::read(uint32_t place) {

@@ -103,7 +103,7 @@ void SequenceBoard::load(const Election::Entries& entries) {
       sequence->load(std::move(reel));
     } catch (const BadInput& error) {
       leader.runtime.warn("the record {} is dropped: {}", entry->first, error.what());
-      leader.election.write({{entry->first, std::nullopt}}, [] {});
+      leader.history.write_uncopied({{entry->first, std::nullopt}});
     }
 }
 

@@ -1,6 +1,6 @@
 #include "coordinator/stored/restorer.h"
 
-#include "coordinator/stored/record_kinds.h"
+#include "coordinator/common/record_kinds.h"
 #include "coordinator/stored/revocations.h"
 #include "coordinator/stored/snapshot.h"
 #include "coordinator/stored/store_choice.h"

@@ -87,8 +87,8 @@ void StoreCollector::condemn() {
   }
   if (condemned_.empty()) return end_batch(true);
   context_.runtime.info("collecting {} unused blobs and images from the store", condemned_.size());
-  context_.election.write({{kKey, fmt::format("{}", fmt::join(condemned_, " "))}},
-                          [this] { delete_if_ours(); });
+  context_.history.write({{kKey, fmt::format("{}", fmt::join(condemned_, " "))}},
+                         [this] { delete_if_ours(); });
 }
 
 void StoreCollector::delete_if_ours() {
@@ -107,7 +107,7 @@ void StoreCollector::delete_condemned() {
   }
   const Runtime::Task count_one = countdown(blobs.size() + 1, [this] {
     if (!condemned_.empty()) return end_batch(false);
-    context_.election.write({{kKey, std::nullopt}}, [this] { end_batch(true); });
+    context_.history.write({{kKey, std::nullopt}}, [this] { end_batch(true); });
   });
   for (const StoredBlob& blob : blobs) {
     std::vector<std::string> parts;

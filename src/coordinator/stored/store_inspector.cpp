@@ -117,7 +117,7 @@ void StoreInspector::record() {
   }
   if (keys == recorded_) return;
   recorded_ = keys;
-  context_.election.write({{kKey, keys.empty() ? std::nullopt : std::optional(keys)}}, [] {});
+  context_.history.write({{kKey, keys.empty() ? std::nullopt : std::optional(keys)}});
 }
 
 }  // namespace ferry

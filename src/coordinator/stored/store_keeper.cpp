@@ -37,7 +37,7 @@ void StoreKeeper::mark() {
     const Runtime::Task again = lifetime_.guard([this] { mark(); });
     if (!answer.ok()) return context_.runtime.after(kCostlyPeriod, again);
     context_.farm.note_store_marked();
-    context_.election.write({{FarmState::kKey, context_.farm.serialized()}}, again);
+    context_.save_farm(again);
   };
   context_.store.link().put(context_.store.keys().marker(),
                             shared_bytes("This folder is a Ferry farm's.\n"),

@@ -4,7 +4,7 @@ namespace ferry {
 
 void StoreProbe::note_move() {
   is_arriving_ = true;
-  context_.election.write({{kKey, "yes"}}, [] {});
+  context_.history.write({{kKey, "yes"}});
 }
 
 // A call that hangs does not hold up the next.
@@ -27,7 +27,7 @@ void StoreProbe::review() {
     if (!is_arriving_) return;
     if (!is_held) return look_at_the_other();
     is_arriving_ = false;
-    context_.election.write({{kKey, std::nullopt}}, [] {});
+    context_.history.write({{kKey, std::nullopt}});
   });
   if (!is_arriving_ && !context_.claim.is_lost()) read_and_write();
 }

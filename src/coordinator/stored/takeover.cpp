@@ -64,7 +64,7 @@ void Takeover::advance(uint64_t farm, const std::string& backup_key, bool is_ask
     throw NotYetKnown("making sure that the farm which made the backup has stopped");
   attempt_.reset();
   is_over_ = true;
-  context_.election.write(
+  context_.history.write(
       {{Restorer::kKey, backup_key}, {FarmState::kKey, context_.farm.serialized()}}, [this] {
         context_.runtime.after({}, lifetime_.guard([this] { context_.election.start_over(); }));
       });
@@ -134,8 +134,8 @@ void Takeover::claim() {
     context_.store.link().put(claim_, std::make_shared<const Bytes>(),
                               or_fail([this](const auto&) { check_claim(); }));
   };
-  context_.election.write({{Restorer::kClaimKey, claim_}},
-                          attempt.calls->guard([this, put] { read_probe(or_fail(put)); }));
+  context_.history.write({{Restorer::kClaimKey, claim_}},
+                         attempt.calls->guard([this, put] { read_probe(or_fail(put)); }));
 }
 
 void Takeover::check_claim() {
@@ -172,7 +172,7 @@ void Takeover::withdraw() {
     withdrawal_ = answer.error;
     if (!answer.ok())
       return context_.runtime.after(kCostlyPeriod, lifetime_.guard([this] { withdraw(); }));
-    context_.election.write({{Restorer::kClaimKey, std::nullopt}}, [] {});
+    context_.history.write({{Restorer::kClaimKey, std::nullopt}});
     claim_.clear();
     withdrawal_.reset();
   };

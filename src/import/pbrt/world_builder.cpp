@@ -131,10 +131,13 @@ void WorldBuilder::add_shape(Statement& shape, ShapeArrays arrays, ShapeSetting 
       context_.warn(shape.place(), "area lights in objects shine here, though not in pbrt");
     }
     if (!surface.coverage.pattern && surface.coverage.number() <= 0) {
-      context_.unsupported(Unsupported::kVisibility, shape.place(),
-                           "an invisible area light is made visible");
-      surface.coverage = Texture::constant(1);
-      surface.base_color = {};
+      setting.is_invisible = true;
+      Surface black;  // No ray meets its own material.
+      black.name = surface.name;
+      black.base_color = {};
+      black.emission = surface.emission;
+      black.emits_both_sides = surface.emits_both_sides;
+      surface = std::move(black);
     }
   }
 
@@ -186,7 +189,9 @@ void WorldBuilder::add_quadric(const Quadric& quadric, const ShapeSetting& setti
     if (add_mesh_light(coarse, setting)) return;
     if (may_join_shot(setting)) return add_mesh(std::move(coarse), setting);
   }
-  if (quadric.is_whole_sphere() && add_sphere_instance(quadric.radius, setting)) return;
+  if (quadric.is_whole_sphere() && !setting.is_invisible &&
+      add_sphere_instance(quadric.radius, setting))
+    return;
   add_mesh(recipe_for(quadric, choose_segments(quadric, setting), setting.place), setting);
 }
 
@@ -244,6 +249,7 @@ bool WorldBuilder::add_quadric_light(const Quadric& quadric, const ShapeSetting&
                    setting);
   } else if (quadric.is_whole_sphere() && keeps_circle(axes.x, axes.z) &&
              keeps_circle(axes.y, axes.z) && (!setting.reversed || setting.emitter->two_sided)) {
+    if (setting.is_invisible && setting.emitter->two_sided) return false;
     add_area_light(SphereShape{setting.to_world.translation, radius}, setting);
   } else {
     return false;
@@ -278,7 +284,9 @@ void WorldBuilder::add_area_light(decltype(AreaLight::shape) shape, const ShapeS
   const Surface& surface = setting.surface;
   const Rgb reflectance = surface.to_material(context_.sink)->parameters.base_color;
   add_light({.source = AreaLight{std::move(shape), surface.emission.factor, reflectance,
-                                 surface.emits_both_sides}},
+                                 surface.emits_both_sides, !setting.is_invisible},
+             .visible_to_camera = !setting.is_invisible,
+             .visible_in_mirrors = !setting.is_invisible},
             setting.motion, setting.place);
 }
 
@@ -313,6 +321,10 @@ ShapeSetting WorldBuilder::set_in_motion(ShapeSetting setting) {
 
 void WorldBuilder::add_mesh(MeshRecipe recipe, const ShapeSetting& setting) {
   if (setting.motion.moves()) return add_mesh(std::move(recipe), set_in_motion(setting));
+  if (setting.is_invisible) {
+    context_.unsupported(Unsupported::kVisibility, setting.place,
+                         "an invisible area light that must be baked is made visible");
+  }
   const auto job = std::make_shared<const MeshJob>(
       MeshJob{std::move(recipe), setting.surface.to_material(context_.sink), setting.to_world,
               setting.prototype, setting.reversed});

@@ -21,7 +21,8 @@ struct ShapeSetting {
   Surface surface;
   const Emitter* emitter = nullptr;
   std::optional<Displacement> displacement;
-  TransformKeys motion;  // If it moves, the first is `to_world`.
+  TransformKeys motion;       // If it moves, the first is `to_world`.
+  bool is_invisible = false;  // It is a light that no ray meets.
 };
 
 // Sends shapes and instances to the sink, and keeps back the area lights that can go in the shot.

@@ -13,7 +13,10 @@ constexpr std::string_view kInputs[] = {
     "to_object_y", "to_object_z",     "u",           "v",       "second_u",
     "second_v",    "instance_place"};
 static_assert(std::size(kInputs) == static_cast<size_t>(ProgramInput::kCount));
-constexpr std::string_view kOutputs[] = {"normal", "base_normal", "coat_normal"};
+constexpr std::string_view kOutputs[] = {"normal", "base_normal", "coat_normal", "layer0",
+                                         "layer1", "layer2",      "layer3"};
+static_assert(std::size(kOutputs) == static_cast<size_t>(ProgramOutput::kEnd) -
+                                         static_cast<size_t>(ProgramOutput::kNormal));
 
 template <typename Name = std::identity>
 uint16_t place_of(const Json& name, const auto& list, Name name_of = {}) {

@@ -24,6 +24,11 @@ InstanceNumber after(InstanceNumber first, size_t count) {
   return *first + count;
 }
 
+// As lights in copies are named.
+std::string label_of(const std::string& instancer, std::span<const int64_t> ids, size_t copy) {
+  return ids.empty() ? "" : fmt::format("{}#{}", instancer, ids[copy]);
+}
+
 // Instances that lie in one cell can be a nest. One that is too wide for that is in none.
 using Cell = std::optional<std::array<double, 3>>;
 
@@ -131,21 +136,29 @@ void Prototypes::add_instances(const Record& record) {
   if (fields["into"])
     return add_copies(open(fields["into"]), keep(prototype, transforms, keys, first, is_animated),
                       record.place());
-  const Target world{record.place(), fields["place"].text()};
+  Target world{record.place(), fields["place"].text()};
+  const std::vector<int64_t> ids = record.array<int64_t>(fields["ids"]);
+  const std::string instancer = ids.empty() ? "" : fields["instancer"].text();
+  if (!ids.empty() && (ids.size() * keys != transforms.size() || instancer.empty()))
+    fields["ids"].fail("do not fit the transforms");
   if (prototype.flat_instances() <= Prototype::kFewInstances) {
-    for (size_t i = 0; i < transforms.size(); i += keys)
+    for (size_t i = 0; i < transforms.size(); i += keys) {
+      world.label = label_of(instancer, ids, i / keys);
       place(prototype,
             {TransformKeys(std::span(transforms).subspan(i, keys)), after(first, i / keys),
              is_animated},
             world);
+    }
     return;
   }
   const Waiting waiting{keep(prototype, transforms, keys, first, is_animated), world.place.size(),
-                        world.object.size()};
+                        world.object.size(), instancer.size()};
   prototype.in_world += waiting.copies.count;
   waiting_.add(bytes_of(std::span(&waiting, 1)));
   waiting_.add(bytes_of(world.place));
   waiting_.add(bytes_of(world.object));
+  waiting_.add(bytes_of(instancer));
+  waiting_.add(bytes_of(ids));
 }
 
 void Prototypes::add_copies(Prototype& outer, const Copies& copies, const std::string& place) {
@@ -211,7 +224,15 @@ void Prototypes::gather_into_cells(Prototype& wide) {
 }
 
 void Prototypes::finish(Warnings& warnings) {
-  if (waiting_.size() == 0) return;
+  if (waiting_.size() != 0) place_the_waiting(warnings);
+  for (const std::string& place : unlabelled_) {
+    warnings.unsupported(Unsupported::kOutputs, place,
+                         "its copies hold too many instances to be told apart, so they are one in "
+                         "the Cryptomatte of instances");
+  }
+}
+
+void Prototypes::place_the_waiting(Warnings& warnings) {
   for (Prototype* prototype : std::exchange(closed_, {})) {
     if (prototype->is_wide()) gather_into_cells(*prototype);
     closed_.push_back(prototype);
@@ -235,9 +256,15 @@ void Prototypes::finish(Warnings& warnings) {
       offset += size;
       return std::string(text_of(text));
     };
-    const Target world{next_text(waiting.place_size), next_text(waiting.object_size)};
+    Target world{next_text(waiting.place_size), next_text(waiting.object_size)};
+    const std::string instancer = next_text(waiting.instancer_size);
+    const std::vector<int64_t> ids =
+        waiting_.read<int64_t>(offset, instancer.empty() ? 0 : waiting.copies.count);
+    offset += ids.size() * sizeof(int64_t);
+    size_t copy = 0;
     const Prototype& prototype = *waiting.copies.prototype;
     for_each(waiting.copies, [&](const Placing& placing) {
+      world.label = label_of(instancer, ids, copy++);
       place(prototype, placing, world);
       if (prototype.holds_lifted) place_lifted(prototype, placing, world);
     });
@@ -287,8 +314,20 @@ void Prototypes::give(const Prototype& prototype, AssetKey key, const Placing& p
     if (const uint64_t earlier = copies_of_volumes_[id ^ target.nest]++; earlier > 0)
       id = hash_of(id, earlier) | 1;
   }
-  sink_.add_instance(with_number(id, placing.number), key, *solid, target.place, target.object,
-                     target.nest);
+  id = with_number(id, placing.number);
+  sink_.add_instance(id, key, *solid, target.place, target.object, target.nest);
+  if (target.label.empty()) return;
+  // A hit in a nest does not know the id of the nest's own instance.
+  if (is_nest) {
+    unlabelled_.insert(target.place);
+    return;
+  }
+  if (labels_.all.size() == Labels::kMost) {
+    throw BadInput("{}: the Cryptomatte of instances can tell only {} apart", target.place,
+                   Labels::kMost);
+  }
+  sink_.count_table(Labels::kBytesWhileBaking, target.place);
+  labels_.add(id, target.label);
 }
 
 }  // namespace ferry::usd

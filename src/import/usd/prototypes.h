@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "bake/hull/spool.h"
 #include "bake/scene_sink.h"
@@ -10,6 +11,7 @@
 #include "import/usd/nest_plan.h"
 #include "import/usd/records.h"
 #include "import/warnings.h"
+#include "scene/baked_layers.h"
 
 namespace ferry::usd {
 
@@ -32,6 +34,8 @@ class Prototypes {
   void add_volume(const Record& record, const std::function<Transform(AssetKey)>& fill);
   // Call it once all the meshes have been made.
   void finish(Warnings& warnings);
+  // Of the copies of the point instancers whose records have `ids`, once it is finished.
+  Labels take_labels() { return std::move(labels_); }
 
  private:
   // Where an instance stands, and which primvars it has.
@@ -51,12 +55,14 @@ class Prototypes {
     std::string place;
     std::string object;
     AssetKey nest = 0;
+    std::string label;  // Of this copy, or empty.
   };
-  // The two texts of its Target follow it.
+  // The two texts of its Target follow it, and then its instancer's path and its `ids`, if any.
   struct Waiting {
     Copies copies;
     uint64_t place_size;
     uint64_t object_size;
+    uint64_t instancer_size;
   };
 
   Prototype& open(const Json& name);
@@ -68,6 +74,7 @@ class Prototypes {
   void add_copies(Prototype& outer, const Copies& copies, const std::string& place);
   void for_each(const Copies& copies, const std::function<void(const Placing&)>& take) const;
 
+  void place_the_waiting(Warnings& warnings);
   void place(const Prototype& prototype, const Placing& placing, const Target& target);
   void place_members(const Prototype& prototype, const Placing& placing, const Target& target);
   void place_lifted(const Prototype& prototype, const Placing& placing, const Target& target);
@@ -86,6 +93,8 @@ class Prototypes {
   Spool waiting_{scratch_};
   // The baker takes instances with one id for one, but volumes in one place add up.
   std::map<uint64_t, uint64_t> copies_of_volumes_;
+  Labels labels_;
+  std::set<std::string> unlabelled_;  // The places of copies that are nests.
 };
 
 }  // namespace ferry::usd

@@ -21,13 +21,14 @@
 //   instances   `transforms` of a `prototype`, for the prototype `into` or else  prototypes.h
 //               the world
 //   instance_table  primvars of instances, which have a `first_number` in it     materials.h
+//   asset       the `asset` of the object that is its `place`                    stream.h
 //   stub        in a push, in the place of a mesh or curves: its `digest`        stubs.h
 //   spooled     where in the scratch folder the record with a `digest` is        memo_exchange.h
 //   memo        a `value` for the push's cache, under a `slot`                   memo_exchange.h
 //   no_room     a `text`, if the scratch folder is full; the stream ends here    memo_exchange.h
 //   question    something that the translator waits to be told                   questions.h
 //   glow        a `frame`, for Roster::add_glow_frame
-//   file        a `path` that was read or looked for, for FileVersions
+//   file        a `path` that was read, looked for, or given for an `asset`, for FileVersions
 //   warning     a `text`
 //   unsupported a `text`, and `what`, which is the name of a kind in ../unsupported.h
 //   error       a `text`; the stream ends here
@@ -36,6 +37,7 @@
 // What moves has a `key_count`: so many blocks of points, or transforms for each instance.
 // If that serves only the vectors of a sharp frame, instances have `drifts`, and geometry has a
 // `drift`. The name of a prototype then has what depends on its later keys after a "+".
+// For the Cryptomatte of instances, those of the world have an `instancer` and their `ids` in it.
 // A `place` is the path of a prim. A material comes before the records that name it, and a
 // prototype is complete before it is placed. Nothing in a stream is trusted: whatever is wrong is a
 // BadInput.

@@ -15,13 +15,16 @@
 namespace ferry::usd {
 namespace {
 
-// A record of the kind "file" tells of one that was read, of a UDIM set, or of one that is missing.
+// A record of the kind "file" tells of one that was read, of a UDIM set, of a resolver's answer, or
+// of one that is missing.
 void note_source_file(const Json& file) {
   const std::filesystem::path path = file["path"].text();
   if (file["size"]) {
     FileVersions::note(path, {file["size"].integer(), file["written"].integer()});
   } else if (file["ending"]) {
     FileVersions::note_family({path, file["ending"].text()});
+  } else if (file["asset"]) {
+    FileVersions::note_resolution(file["asset"].text(), path);
   } else {
     FileVersions::note_missing(path);
   }
@@ -59,6 +62,8 @@ class StreamReader {
       });
     } else if (kind == "instances") {
       prototypes_.add_instances(record);
+    } else if (kind == "asset") {
+      add_to_asset(record);
     } else if (kind == "roster") {
       add_to_roster(record);
     } else if (kind == "glow") {
@@ -83,6 +88,9 @@ class StreamReader {
     stubs_.finish();
     prototypes_.finish(warnings_);
     ImportedShot first = shot_in(record, record.fields());
+    first.layers = {.assets = std::move(assets_), .instances = prototypes_.take_labels()};
+    for (const Json& source : record.fields()["layers"].elements())
+      first.layers.sources.push_back(source.text());
     for (const Json& pass : record.fields()["later_passes"].elements())
       first.later_passes.push_back(shot_in(record, pass));
     return first;
@@ -138,6 +146,19 @@ class StreamReader {
     }
   }
 
+  // The record's place is an object.
+  void add_to_asset(const Record& record) {
+    const std::string object = record.fields()["place"].text();
+    const std::string asset = record.fields()["asset"].text();
+    if (asset == object) return assets_.names.add(asset);
+    if (assets_.all.size() == Labels::kMost) {
+      throw BadInput("{}: the Cryptomatte of assets can group only {} objects", record.place(),
+                     Labels::kMost);
+    }
+    sink_.count_table(Labels::kBytesWhileBaking, record.place());
+    assets_.add(name_key(object), asset);
+  }
+
   void add_to_roster(const Record& record) {
     const Json fields = record.fields();
     for (const Json& name : fields["objects"].elements()) roster_.names.objects.add(name.text());
@@ -155,8 +176,10 @@ class StreamReader {
       shot.aovs.add(item);
       check_layers(shot, "it is left out");
     } catch (const BadInput& error) {
-      warnings_.unsupported(Unsupported::kLightPathExpressions, layer["place"].text(),
-                            error.what());
+      const bool is_a_primvar = layer["is_a_primvar"].boolean_or(false);
+      warnings_.unsupported(
+          is_a_primvar ? Unsupported::kOutputs : Unsupported::kLightPathExpressions,
+          layer["place"].text(), error.what());
       shot.aovs = std::move(aovs);
     }
   }
@@ -217,6 +240,7 @@ class StreamReader {
   Stubs stubs_;
   LightShapes light_shapes_;
   Roster roster_;
+  Labels assets_;
   std::set<std::string> stand_ins_;
   std::map<std::pair<std::string, ShotFile>, std::string> stored_;  // The blobs of lights' files.
   BoundedTasks tasks_;  // Last, so that its tasks end before what they use does.

@@ -38,6 +38,9 @@ nlohmann::json request_for(const std::filesystem::path& path, const ImportOption
                             {"threads", tbb::this_task_arena::max_concurrency()}};
   if (!options.passes.empty()) request["passes"] = options.passes;
   if (!options.settings.empty()) request["settings"] = options.settings;
+  for (const auto* list : {&options.layers, &options.mattes_of_shot}) {
+    for (const std::string& layer : *list) request["layers"].push_back(layer);
+  }
   if (options.frame) request["frame"] = *options.frame;
   if (options.shutter) request["shutter"] = *options.shutter;
   if (options.needs_vectors) request["needs_vectors"] = true;

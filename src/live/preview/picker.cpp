@@ -23,7 +23,7 @@ Shot probe_of(const Shot& shot, uint32_t x, uint32_t y) {
              .aovs = {.normal = true, .depth = true, .cryptomatte = true}};
   probe.objects = shot.objects;
   // A holdout has nothing in any layer, but is a surface to aim at.
-  for (auto& object : probe.objects) object.holdout.reset();
+  for (auto& object : probe.objects) object.holdout = object.shadow_catcher = std::nullopt;
   probe.camera.lens_radius = 0;
   probe.camera.motion = {};
   probe.shutter_range.fill(shot.shutter_range[0]);

@@ -8,8 +8,9 @@ import {packRows, rowOfFloats, unpackRows} from './exr_tile.js';
 import {TILE_SIDE} from './film.js';
 
 // These two are those of protocol/denoise_blocks.h.
-const SIDE = 7;
+const MOST_SIDE = 7;
 const FADE = 16;
+const LEAST_SIDE = 3;
 const LANES = 4;  // A browser opens six connections.
 const TILES_AT_ONCE = 16;
 const MOST_VAIN_ROUNDS = 2;
@@ -18,10 +19,26 @@ const POLL_MS = 100;
 
 const isDenoised = ({name}) => name.startsWith('denoised.');
 
+const blocksOf = (grid, side) => Math.ceil(grid.columns / side) * Math.ceil(grid.rows / side);
+
+async function ableWorkers(signal) {
+  return (await lookAtFarm(signal)).workers.filter((one) => one.up && !one.slow && !one.draining && one.denoisers > 0);
+}
+
+// As in client/finishing/farm_denoiser.cpp. Other blocks would give other bits, and the workers could
+// not use the results that they have kept.
+function chooseSide(grid, workers) {
+  const denoisers = workers.reduce((sum, one) => sum + one.denoisers, 0);
+  let side = MOST_SIDE;
+  if (blocksOf(grid, side) === 1) return side;
+  while (side > LEAST_SIDE && blocksOf(grid, side - 1) <= denoisers) --side;
+  return side;
+}
+
 // The pixels that a block's result covers, and the tiles of which it therefore has a piece.
-function reachOf(block, grid) {
-  const across = Math.ceil(grid.columns / SIDE);
-  const span = (place, most) => [Math.max(0, place * SIDE * TILE_SIDE - FADE), Math.min(most, (place + 1) * SIDE * TILE_SIDE + FADE)];
+function reachOf(block, side, grid) {
+  const across = Math.ceil(grid.columns / side);
+  const span = (place, most) => [Math.max(0, place * side * TILE_SIDE - FADE), Math.min(most, (place + 1) * side * TILE_SIDE + FADE)];
   const [[x0, x1], [y0, y1]] = [span(block % across, grid.width), span(Math.floor(block / across), grid.height)];
   const tiles = [];
   for (let row = Math.floor(y0 / TILE_SIDE); row * TILE_SIDE < y1; ++row) {
@@ -30,9 +47,8 @@ function reachOf(block, grid) {
   return {x0, y0, x1, y1, tiles};
 }
 
-async function fetchBlock(job, worker, number, tiles, signal) {
+async function fetchBlock(job, worker, block, tiles, signal) {
   const pieces = [];
-  const block = {number, side: SIDE, denoising: {}};
   for (const end = performance.now() + LONGEST_BLOCK_MS; performance.now() < end; await sleep(POLL_MS)) {
     const {pixels = []} = await ask(`/v1/jobs/${job.job}/denoise`, signal, {body: {worker, block, first_tile: tiles[pieces.length]}});
     if (pieces.push(...pixels) === tiles.length) return pieces;
@@ -42,16 +58,17 @@ async function fetchBlock(job, worker, number, tiles, signal) {
 
 // Returns each tile's pieces. The blocks of a worker that fails go to the others.
 async function fetchPieces(job, grid, signal, onShare) {
-  const blocks = Math.ceil(grid.columns / SIDE) * Math.ceil(grid.rows / SIDE);
+  const side = chooseSide(grid, await ableWorkers(signal));
+  const blocks = blocksOf(grid, side);
   const left = [...Array(blocks).keys()];
   const pieces = Array.from({length: grid.columns * grid.rows}, () => []);
   let done = 0;
   let trouble = 'no worker has the denoiser and the memory for it';
   const workWith = async (worker) => {
     for (let block; (block = left.shift()) !== undefined; onShare(++done / blocks)) {
-      const reach = reachOf(block, grid);
+      const reach = reachOf(block, side, grid);
       try {
-        for (const {tile, data} of await fetchBlock(job, worker, block, reach.tiles, signal)) {
+        for (const {tile, data} of await fetchBlock(job, worker, {number: block, side, denoising: {}}, reach.tiles, signal)) {
           pieces[tile].push({block, reach, data: bytesOf(data)});
         }
       } catch (error) {
@@ -67,7 +84,7 @@ async function fetchPieces(job, grid, signal, onShare) {
       throw new Refusal({message: `${trouble}. The command ferry wait ${job.job} --denoise -o FILE can do it on your machine`});
     }
     const before = done;
-    const able = (await lookAtFarm(signal)).workers.filter((one) => one.up && !one.slow && !one.draining && one.denoisers > 0);
+    const able = await ableWorkers(signal);
     await inLanes(able.map((one) => one.name), LANES, workWith);
     if (done === before) ++vainRounds;
   }

@@ -28,7 +28,7 @@ export async function fetchPart(path, signal, onWait) {
 }
 
 // `onProgress` is told the share that has come, and why no more comes, if the farm says why.
-export async function download(job, grid, signal, onProgress) {
+export async function download(job, grid, signal, onProgress, isDeep = false) {
   const bands = Array.from({length: grid.rows}, () => []);
   const holdups = new Map();  // Of each band that is being fetched; empty if it has none.
   let fetched = 0;
@@ -44,12 +44,16 @@ export async function download(job, grid, signal, onProgress) {
     // A band for which the coordinator has no room comes a few rows at a time. Each row is a chunk.
     for (let row = 0, {height} = grid.rect(band * grid.columns); row < height;) {
       note('');
-      const part = await fetchPart(`/v1/jobs/${job.job}/bands/${band}?first_row=${row}&most_rows=${height}`, signal, note);
+      const query = `first_row=${row}&most_rows=${height}${isDeep ? '&deep=1' : ''}`;
+      const part = await fetchPart(`/v1/jobs/${job.job}/bands/${band}?${query}`, signal, note);
       bands[band].push(part);
       row += part.offsets.length;
       fetched += part.offsets.length;
     }
     holdups.delete(band);
   });
-  save(join(bands[0][0].header, grid.height, bands.flat()), `job-${job.job}${job.state === 'DONE' ? '' : '-preview'}.exr`);
+  const name = `job-${job.job}${job.state === 'DONE' ? '' : '-preview'}${isDeep ? '.deep' : ''}.exr`;
+  save(join(bands[0][0].header, grid.height, bands.flat()), name);
 }
+
+export const downloadDeep = (job, grid, signal, onProgress) => download(job, grid, signal, onProgress, true);

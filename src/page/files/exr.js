@@ -42,6 +42,7 @@ export function takeApart(bytes) {
 export function join({opening, attributes}, height, parts) {
   const box = attributes.get('dataWindow').value;  // xMin, yMin, xMax and yMax.
   box.set(bytesOfInts(intAt(box, 4) + height - 1), 12);
+  attributes.get('chunkCount')?.value.set(bytesOfInts(height));  // Only deep scan lines have it.
   const fields = [...attributes].flatMap(([name, {type, value}]) => [`${name}\0${type}\0`, bytesOfInts(value.length), value]);
   const header = new Blob([opening, ...fields, '\0']);
   let start = header.size + 8 * parts.reduce((total, part) => total + part.offsets.length, 0);

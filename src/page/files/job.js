@@ -4,21 +4,23 @@
 import {Refusal, ask, complain, lookAtFarm, poll} from './api.js';
 import {downloadDenoised} from './denoised_download.js';
 import {facts, h, meter, show} from './dom.js';
-import {download} from './download.js';
+import {download, downloadDeep} from './download.js';
 import {Film, Grid, TILE_SIDE} from './film.js';
 import {count, duration, percent, plural, sentence, time} from './format.js';
 import {badge, controls, copiesOf, hasEnded, outlookOf, reasonOf, titleOf} from './job_parts.js';
 import {listenForKeys} from './keys.js';
 import {lookOf} from './looks.js';
+import {Mattes, isMatte} from './mattes.js';
 import {asErrand, keptSettings, wasDropped} from './moving.js';
-import {ObjectNames} from './object_names.js';
 import {fetchPilot} from './pilot.js';
 import {SequenceView} from './sequence.js';
 import {Viewer} from './viewer.js';
 
 const JOB_PERIOD_MS = 1000;
 const FILM_PERIOD_MS = 150;
-const FARM_PERIOD_MS = 20000;
+const FARM_PERIOD_MS = 2000;
+// The farm's answer lists every worker, so a large farm is asked less often, unless the job has news.
+const FARM_MS_FOR_A_WORKER = 20;
 const MOST_STOPS = 8;
 // A proof is good to 0.39%, and fewer digits would take that past 0.4%.
 const DIGITS = 5;
@@ -44,7 +46,7 @@ class JobView {
   #kept;
   #film;
   #previous = null;  // The try before, as a job and its film, if the farm has it in the same shape.
-  #objects = null;
+  #mattes = null;
   #fetching = new AbortController();
   #pointed = null;
   #downloaded = null;  // Its share and any holdup, while a download is under way.
@@ -148,8 +150,8 @@ class JobView {
 
   #changeLook() {
     const {job, film} = this.#shown;
-    if (film.layer === 'cryptomatte' && this.#objects?.scene !== job.scene) {
-      this.#objects = new ObjectNames(job.scene, this.#signal, () => this.#showFooter());
+    if (isMatte(film.layer) && !this.#mattes?.areOf(job, film.layer)) {
+      this.#mattes = new Mattes(job, film.layer, this.#grid, this.#signal, () => this.#showFooter());
     }
     this.#viewer.show(film, lookOf(film.layer, this.#kept.stops, this.#shot.camera));
     this.#showTools();
@@ -211,11 +213,13 @@ class JobView {
     const place = `${grid.x0 + x}, ${grid.y0 + y}`;
     const proof = this.#shown.film.proofs.get(tile);
     if (!proof) return `${place} · ${this.#shown.job.counts[tile] > 0 ? 'not fetched' : 'no samples'}`;
+    if (isMatte(this.#film.layer)) {
+      return `${place} · ${proof.samples} spp · ${this.#mattes.describe(tile, proof.samples, x % TILE_SIDE, y % TILE_SIDE)}`;
+    }
     const [column, row] = [x, y].map((at) => Math.floor(at % TILE_SIDE / proof.step));
     const first = 3 * (row * Math.ceil(grid.rect(tile).width / proof.step) + column);
     const values = [...proof.values.subarray(first, first + 3)];
-    const object = this.#film.layer === 'cryptomatte' && this.#objects.withColour(values);
-    return `${place} · ${proof.samples} spp · ${object || values.map((x) => Number(x.toPrecision(DIGITS))).join(' ')}`;
+    return `${place} · ${proof.samples} spp · ${values.map((x) => Number(x.toPrecision(DIGITS))).join(' ')}`;
   }
 
   // The counts are of what is on the screen, which may trail the job's.
@@ -271,6 +275,8 @@ class JobView {
                 job.state === 'DONE' ? 'Download EXR' : 'Download EXR so far')),
         h('div', {}, job.state === 'DONE' && isGuided && h('button',
             {disabled: isDownloading, onclick: () => this.#download('denoise', downloadDenoised)}, 'Download denoised EXR')),
+        h('div', {}, job.state === 'DONE' && this.#shot.aovs?.includes('deep') && h('button',
+            {disabled: isDownloading, onclick: () => this.#download('deep', downloadDeep)}, 'Download deep EXR')),
         h('p', {id: 'download', class: 'dim'}, sentence(holdup ? `the download waits: ${holdup}` : '')),
         facts([
           ['Artist', job.artist],
@@ -294,12 +300,27 @@ class JobView {
   }
 }
 
+// For the page's header. Returns a function to call when a job's state may have changed.
+function watchFarm(signal) {
+  let due = 0;
+  let known;
+  poll(FARM_PERIOD_MS, signal, async () => {
+    if (performance.now() < due) return;
+    const {workers} = await lookAtFarm(signal);
+    due = performance.now() + FARM_MS_FOR_A_WORKER * workers.length;
+  });
+  return ({state, reason}) => {
+    if (known !== state + reason) due = 0;
+    known = state + reason;
+  };
+}
+
 // A job that had been superseded before it was opened is one that somebody wants to see.
 export function jobView(main, signal, number) {
   let view;
-  let follows;
+  const kept = keptSettings({follows: false});
   let sequence = 0;
-  poll(FARM_PERIOD_MS, signal, () => lookAtFarm(signal));
+  const noteState = watchFarm(signal);
   poll(JOB_PERIOD_MS, signal, async () => {
     let job = await ask(`/v1/jobs/${number}`, signal).catch((error) => {
       // A frame's job goes once its file is written.
@@ -310,7 +331,8 @@ export function jobView(main, signal, number) {
     });
     if (!job) return;
     sequence = job.of_sequence;
-    follows ??= job.next_try === 0 && job.restarted_as === 0;
+    noteState(job);
+    const follows = kept.follows ||= job.next_try === 0 && job.restarted_as === 0;
     // One that has expired has nothing to show but its successor.
     if (job.restarted_as > 0 && (follows || !job.scene)) {
       location.replace(`#/jobs/${job.restarted_as}`);

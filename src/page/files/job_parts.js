@@ -10,7 +10,14 @@ export const hasEnded = (job) => ['DONE', 'CANCELLED', 'FAILED'].includes(job.st
 export const titleOf = (job) =>
   [job.scene_name || job.scene.slice(0, 8), job.sequence?.write ?? job.shot_name].filter(Boolean).join(' · ');
 
+let hasWorkers = true;
+document.addEventListener('farm', ({detail: {workers}}) => {
+  hasWorkers = workers.some((worker) => worker.up);
+});
+
+// A job that has begun stays RUNNING while its scene can come from the store, even with no workers.
 export function badge(job) {
+  if (job.state === 'RUNNING' && !hasWorkers) return h('span', {class: 'badge paused'}, 'waiting');
   const state = job.state.toLowerCase();
   return h('span', {class: `badge ${state}`}, state);
 }

@@ -69,8 +69,18 @@ export function lookOf(layer, stops, camera) {
     case 'alpha':
       return (a) => pack(plain(a * gain), plain(a * gain), plain(a * gain));
     case 'albedo':
+    case 'shadow_catcher':
     case 'cryptomatte':
+    case 'cryptomatte_material':
+    case 'cryptomatte_asset':
+    case 'cryptomatte_instance':
       return (r, g, b) => pack(srgb(r * gain), srgb(g * gain), srgb(b * gain));
+    case 'uv':
+    case 'uv_mean':
+      return (u, v) => pack(plain(u * gain), plain(v * gain), 0);
+    case 'rest':
+    case 'rest_mean':
+      return position([0, 0, 0], distance / gain);
     case 'normal':
     case 'normal_mean':
       return (x, y, z) => pack(plain((x + 1) / 2), plain((y + 1) / 2), plain((z + 1) / 2));

@@ -39,6 +39,8 @@ document.addEventListener('farm', ({detail: farm}) => {
     `${farm.leader} leads`,
     farm.caller && `you are ${farm.caller}`,
   ].filter(Boolean).join(' · '));
+  const {location: place, trouble} = farm.store ?? {};
+  show(document.getElementById('store'), Boolean(trouble) && `The store at ${place} is in trouble: ${trouble}`);
 });
 addEventListener('hashchange', () => {
   forgetSettings();

@@ -8,7 +8,7 @@ const ANSWER_MS = 3000;
 const MOVE_MS = 15000;
 const ERRANDS = new Map(Object.entries({pause: 'the pause of', resume: 'the resumption of',
   priority: 'the new priority of', cancel: 'the cancellation of', download: 'the download of',
-  denoise: 'the denoised download of'}));
+  denoise: 'the denoised download of', deep: 'the deep download of'}));
 
 // The view's settings, by name.
 let settings = new URLSearchParams(location.search);

@@ -62,7 +62,7 @@ export function queueView(main, signal) {
 
   function cardsOf(jobs, batch) {
     return byArtist(jobs, farm.caller).map(({name, open, ended}) => {
-      const shown = ended.slice(-(endedShown().get(name) ?? ENDED_JOBS_SHOWN)).reverse();
+      const shown = ended.sort((a, b) => a.ended_at - b.ended_at).slice(-(endedShown().get(name) ?? ENDED_JOBS_SHOWN)).reverse();
       return {key: `${batch} ${name}`, name, older: ended.length - shown.length,
         numbers: [...open, ...shown].map((job) => job.job)};
     });

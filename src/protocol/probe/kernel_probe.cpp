@@ -60,7 +60,7 @@ uint64_t hash_of_sums(const Frame& frame, const BlobSource& blobs, uint64_t& ray
   TileSums film(frame.shot.window(), frame.film);
   tracer.add_samples(0, frame.shot.samples, film);
   uint64_t hash = hash_bytes(bytes_of<Sum>(film.sums()));
-  Image image = blank_image(frame.shot, frame.scene->id());
+  Image image = header_of_both(frame.shot, frame.scene->id()).blank(frame.shot.window());
   develop(frame.film, film, frame.shot.samples, image);
   for (const auto& channel : image.channels)
     hash = hash_bytes(bytes_of<float>(channel.second), hash);
@@ -133,6 +133,10 @@ std::shared_ptr<const SceneIndex> bake_probe(const ProbeScene& scene, bool is_wi
   for (const auto& [key, image] : scene.textures) {
     whole.assets.push_back(bake_texture(key, image, blobs));
   }
+  BakedLayers layers{{"rest", "uv", "cryptomatte_asset", "cryptomatte_instance"}};
+  for (const std::string& object : whole.names.objects.all())
+    layers.assets.add(name_key(object), object.substr(0, 1));
+  for (const auto& instance : instances) layers.instances.add(instance.id, "a copy");
   const Vec3d origin = grid.is_wide() ? -ProbeScene::kFar : Vec3d{};
   return std::make_shared<SceneIndex>(encode_index({.whole = std::move(whole),
                                                     .origin = origin,
@@ -141,7 +145,8 @@ std::shared_ptr<const SceneIndex> bake_probe(const ProbeScene& scene, bool is_wi
                                                     .light_anchors = std::move(anchors),
                                                     .has_motion = true,
                                                     .light_motions = std::move(light_motions),
-                                                    .nests_glass = true}),
+                                                    .nests_glass = true,
+                                                    .layers = std::move(layers)}),
                                       "the probe's scene");
 }
 

@@ -32,6 +32,9 @@ ShadingNetwork probe_network() {
   const int leaning = writer.add(kAdd, {normal, writer.add(kMultiply, {shade, operands[3]})});
   writer.add(kStore, {leaning, normal + 1, normal + 2},
              static_cast<uint16_t>(ProgramOutput::kCoatNormal));
+  for (uint16_t layer = 0; layer < 2; ++layer)
+    writer.add(kStore, {u + layer, wave, place},
+               static_cast<uint16_t>(ProgramOutput::kFirstLayer) + layer);
 
   ProgramWriter cut_out;
   const int presence =

@@ -44,6 +44,7 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
   shot.transparent_sky = shot.half_floats = true;
   for (const AovFlag& flag : kAovFlags) shot.aovs.*flag.is_on = true;
   shot.aovs.paths = {"direct_*", "coat", "late=C.+[D'sheen'][O<L.'key'>]"};
+  shot.aovs.primvars = {"uv", "closest_rest"};
   shot.planar_depth = true;
   shot.camera.shift = {0.02, -0.01};
   shot.camera.pixel_aspect = 1.1;
@@ -64,17 +65,26 @@ Shot linked(Shot shot, const std::string& sky, const std::string& ies_profile) {
       {.source = EnvironmentLight{kDim, sky}},
   };
   std::get<SpotLight>(shot.lights[0].source).doors = {{50, 30, 60, 40}, {20, 0, 30, 10}};
+  shot.lights[2].visible_in_mirrors = false;
+  // The profile serves as a picture that is not square.
+  shot.lights.insert(shot.lights.end() - 1, {.source = SpotLight{.position = {-1, 4, 1},
+                                                                 .intensity = kWarm * 40,
+                                                                 .outer_angle = 50,
+                                                                 .gobo = ies_profile,
+                                                                 .stretches_gobo = true}});
   using enum LightBlocker::Shape;
   const Matrix3d leaning = Transform::rotate(20, {1, 2, 0}).linear;
   shot.lights.back().blockers = {
       {kBox, {1, 0, 1}, {2, 1, 3}, 0.5, 2, leaning, {}, 0.8f, kDim, true},
       {kCard, {0, 2, 0}, {3, 3, 0}, 0, 1, {}, {80, 10, 5}},
       {kWindow, {0, 4, 0}, {9, 9, 0}, 1, 3, {}, {90, 0, 0}}};
+  shot.lights[1].blockers = {{.shape = kRange, .radius = 2, .edge = 4}};
   shot.emitters = {{"*", 1.2f}, {"em*", 3, Rgb{0.5f, 1, 0.7f}, "key"}};
   shot.groups = {{"key", 1.5f, {1, 0.8f, 0.6f}}, {"default", 0.7f}};
   shot.objects = {{.name = "pl*", .visible = false},
                   {.name = "l?a*", .visible_to_camera = false},
-                  {.name = "m*", .holdout = true}};
+                  {.name = "m*", .holdout = true},
+                  {.name = "floor", .shadow_catcher = true}};
   return shot;
 }
 

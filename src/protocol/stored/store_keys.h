@@ -50,7 +50,7 @@ inline std::string key_at(const Address& address) {
   return address.substr(min(address.size(), kStoreScheme.size()));
 }
 
-// The keys of one farm's objects, which are all in a folder of its own. docs/store.md lists them.
+// The keys of one farm's objects, which share a folder. docs/protocol/store.md lists them.
 class StoreKeys {
  public:
   struct Part {

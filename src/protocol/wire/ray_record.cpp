@@ -40,6 +40,10 @@ bool has_group(const LightLabel& label, const Frame& frame) {
   return label.group < frame.core->groups.names().size();
 }
 
+bool may_be(Caught caught, const Frame& frame) {
+  return frame.catches_shadows && caught < Caught::kCount;
+}
+
 bool is_within_depth(const PathRay& path, const Frame& frame) {
   const auto is_within = [&](VertexKind kind) {
     return path.depth(kind) <= depth_limit(frame.shot, kind);
@@ -151,6 +155,9 @@ struct PathRecord {
     describe_solids<1, 3>(part);
     describe_solids<3, SolidStack::kCapacity>(part);
     part.when(path.is_past_cut);
+    part.if_set(path.caught);
+    part.check("a ray is of no known kind",
+               [&](const Frame& frame) { return may_be(path.caught, frame); });
 
     part.check_whole("a ray has crossed too many panes", [&] {
       return path.crossings <= kMostCrossings &&
@@ -212,6 +219,9 @@ struct ShadowRecord {
     part.when(shadow.leaves_fibre);
     part.if_set(shadow.states.others);
     part.if_set(shadow.label.within);
+    part.if_set(shadow.caught);
+    part.check("a ray is of no known kind",
+               [&](const Frame& frame) { return may_be(shadow.caught, frame); });
   }
 
   Progress search;

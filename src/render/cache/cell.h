@@ -53,17 +53,6 @@ class CacheCell {
   // Where its cube begins within its block.
   int offset(int axis) const { return static_cast<int>(key_ >> (kCube + 3 * axis) & 7); }
 
-  // Whether the two are of one block, kind and facing, and their cubes touch or overlap.
-  bool touches(CacheCell other) const {
-    if (place() != other.place() || kind() != other.kind() || facing() != other.facing())
-      return false;
-    for (int axis = 0; axis < 3; ++axis) {
-      const int gap = other.offset(axis) - offset(axis);
-      if (gap > 1 << rank() || -gap > 1 << other.rank()) return false;
-    }
-    return true;
-  }
-
   // Of a cell of odds.
   uint32_t bin() const { return key_ % (1 << kLinks); }
   CacheCell with_bin(uint32_t bin) const { return CacheCell(key_ - this->bin() + bin); }

@@ -26,6 +26,56 @@ void accumulate(std::span<const Sum> more, Sum* totals) {
   }
 }
 
+// The light and the weight of each path of a tile that was cut, over all three channels.
+class CutPaths {
+ public:
+  CutPaths(const TileSums& tile, const FilmLayout& film)
+      : width_(tile.rect().width()), height_(tile.rect().height()), paths_(tile.rect().area()) {
+    for (size_t i = 0; i < paths_.size(); ++i) {
+      const Sum* pixel = &tile.sums()[i * tile.channel_count()];
+      const Sum* cut = pixel + FilmLayout::kFirstOfCut;
+      if (cut[0] == 0 || CacheCell(static_cast<uint64_t>(cut[0])).kind() == CacheCell::Kind::kOdds)
+        continue;
+      for (uint32_t channel = 0; channel < 3; ++channel) {
+        paths_[i].light += static_cast<double>(film.beauty(pixel, channel));
+        paths_[i].weight += static_cast<double>(cut[1 + channel]);
+      }
+    }
+  }
+
+  // It looks only within the pixel's patch, so that the sizes of tiles change nothing.
+  Sum surroundings(uint32_t pixel) const {
+    constexpr uint32_t kSide = CellLayout::kPatchSide;
+    const auto span = [](uint32_t at, uint32_t end) {
+      const uint32_t first = at / kSide * kSide;
+      return std::pair(max(at, first + 1) - 1, std::min({at + 2, first + kSide, end}));
+    };
+    const auto [left, right] = span(pixel % width_, width_);
+    const auto [top, bottom] = span(pixel / width_, height_);
+    Path others;
+    for (uint32_t y = top; y < bottom; ++y) {
+      for (uint32_t other = y * width_ + left; other < y * width_ + right; ++other) {
+        if (other == pixel) continue;
+        others.light += paths_[other].light;
+        others.weight += paths_[other].weight;
+      }
+    }
+    const Path& own = paths_[pixel];
+    const double light = others.weight > 0 ? others.light / others.weight * own.weight : 0;
+    return static_cast<Sum>(clamp(light, 0.0, 0x1p92));
+  }
+
+ private:
+  struct Path {
+    double light = 0;
+    double weight = 0;
+  };
+
+  uint32_t width_;
+  uint32_t height_;
+  std::vector<Path> paths_;
+};
+
 }  // namespace
 
 CellLayout::CellLayout(const Shot& training)
@@ -38,6 +88,8 @@ void CellLayout::for_each_record(const TileSums& tile, const Visit& visit) const
   FERRY_ASSERT(tile.channel_count() == film_.channel_count());
   std::array<Sum, kSlots + 3 * kMostSlots> sums{1};
   const PixelRect rect = tile.rect();
+  FERRY_ASSERT(rect.x0 % kPatchSide == 0 && rect.y0 % kPatchSide == 0);
+  const CutPaths paths(tile, film_);
   CellSums patches(sums_per_cell());
   for (uint32_t i = 0; i < rect.area(); ++i) {
     const Sum* pixel = &tile.sums()[size_t{i} * tile.channel_count()];
@@ -54,6 +106,7 @@ void CellLayout::for_each_record(const TileSums& tile, const Visit& visit) const
         sums[kSlots + 3 * slot + channel] = leading_bits(slot == 0 ? light - glow : light);
       }
     }
+    sums[kSurroundings] = leading_bits(paths.surroundings(i));
     const CacheCell cell(static_cast<uint64_t>(cut[0]));
     const std::span record(sums.data(), sums_per_cell());
     visit(cell, record);

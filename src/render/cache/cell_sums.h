@@ -6,14 +6,19 @@
 namespace ferry {
 
 // Says what the sums of a cell are, and reads them from the training's film. A cell has the count
-// of its paths, their weight, their light, and then that light again in *slots*, if the frame's
-// layers need it divided: one for each group, and perhaps one for what glows in the default group.
+// of its paths, their weight, their light, their *surroundings*, and then that light again in
+// *slots*, if the frame's layers need it divided: one for each group, and perhaps one for what
+// glows in the default group.
+//
+// A path's surroundings are its weight, times the mean light that the paths of the pixels beside it
+// found. They tell how bright a place it comes from, and nothing of its own luck.
 class CellLayout {
  public:
   static constexpr uint32_t kCount = 0;
   static constexpr uint32_t kWeight = 1;
   static constexpr uint32_t kLight = 4;
-  static constexpr uint32_t kSlots = 7;
+  static constexpr uint32_t kSurroundings = 7;
+  static constexpr uint32_t kSlots = 8;
   static constexpr uint32_t kMostSlots = LightGroups::kMost + 1;
   static constexpr uint32_t kLeastPaths = 8;      // No cell of a table has had fewer.
   static constexpr uint32_t kPathsForAProbe = 4;  // See Cuts::probes.
@@ -28,7 +33,7 @@ class CellLayout {
 
   // Calls `visit` for each path of a finished tile that was cut, and for each patch with the total
   // of its paths in the tile. A path's sums keep only their leading bits, so that they are short on
-  // the wire.
+  // the wire. The tile must begin at the corner of a patch.
   using Visit = std::function<void(CacheCell, std::span<const Sum>)>;
   void for_each_record(const TileSums& tile, const Visit& visit) const;
 

@@ -12,9 +12,6 @@ namespace {
 constexpr double kLeastShareEnded = 1.0 / 3;
 // A path that ends deep within fur or a volume saves as much as this many that end at a surface.
 constexpr uint32_t kWorthOfADeepCut = 8;
-// A cell on the edge of a lit room may touch only black ones. So the light beside it is at least
-// that of the brightest other cell of its block, over this.
-constexpr float kMostContrastInABlock = 256;
 
 // These three read a row that `settle_cells` has made.
 Sum paths_of(std::span<const Sum> sums) { return sums[CellLayout::kCount] % kBarredMark; }
@@ -64,13 +61,11 @@ LightCache::LightCache(const Shot& training, std::shared_ptr<const Bytes> bytes)
 
 void LightCache::read_patches() {
   light_about_.assign(size_t{columns_} * rows_, kInfinity);
-  float known = 0;
   for (uint32_t row = 0; row < rows_; ++row) {
     for (uint32_t column = 0; column < columns_; ++column) {
       const std::optional<Entry> patch = find(CacheCell::of_patch(column, row));
       if (!patch || !patch->has_light()) continue;
-      const float light = max_component(patch->light());
-      usual_light_ += (light - usual_light_) / ++known;
+      const float light = patch->surroundings();
       for (uint32_t y = max(row, 1U) - 1; y < min(row + 2, rows_); ++y) {
         for (uint32_t x = max(column, 1U) - 1; x < min(column + 2, columns_); ++x)
           light_about_[y * columns_ + x] = min(light_about_[y * columns_ + x], light);
@@ -106,35 +101,19 @@ void LightCacheBuilder::add(const CellSums& settled) {
       ended_paths_ +=
           uint64_t{paths} * (cell.kind() == CacheCell::Kind::kDeep ? kWorthOfADeepCut : 1);
     rows_.push_back({scramble(cell.key()), paths, static_cast<uint32_t>(colors_.size())});
-    colors_.push_back(has_light ? encoded_light(settled, row) : without_light);
+    colors_.push_back(has_light ? encoded_light(sums) : without_light);
     for (size_t first = CellLayout::kSlots; first < sums.size(); first += 3)
       colors_.push_back(LightCache::Color::encode(mean_light(sums, first)));
     if (rows_.size() > LightCache::kMostCells * 5 / 4) keep_best_trained();
   }
 }
 
-uint64_t LightCacheBuilder::encoded_light(const CellSums& settled, size_t row) {
-  const CacheCell cell = settled.cell(row);
-  double paths = 0;
-  double light = 0;
-  float brightest = 0;
-  for (const size_t step : {size_t{1}, ~size_t{0}}) {
-    for (size_t other = row + step;
-         other < settled.size() && settled.cell(other).place() == cell.place(); other += step) {
-      const std::span<const Sum> sums = settled.sums(other);
-      if (settled.cell(other).kind() == CacheCell::Kind::kOdds) continue;
-      const float brightness = max_component(mean_light(sums));
-      brightest = max(brightest, brightness);
-      if (!cell.touches(settled.cell(other))) continue;
-      const auto count = static_cast<double>(paths_of(sums));
-      paths += count;
-      light += count * to_double(brightness);
-    }
-  }
-  const float beside =
-      paths == 0 ? kInfinity : max(to_float(light / paths), brightest / kMostContrastInABlock);
-  return LightCache::Color::encode(mean_light(settled.sums(row))) | uint64_t{bits_of(beside) >> 16}
-                                                                        << LightCache::kBeside;
+uint64_t LightCacheBuilder::encoded_light(std::span<const Sum> sums) {
+  const Sum* weight = &sums[CellLayout::kWeight];
+  const double mean = static_cast<double>(sums[CellLayout::kSurroundings]) /
+                      static_cast<double>(weight[0] + weight[1] + weight[2]);
+  const uint64_t surroundings = bits_of(to_float(min(mean, 0x1p100))) >> 16;
+  return LightCache::Color::encode(mean_light(sums)) | surroundings << LightCache::kSurroundings;
 }
 
 void LightCacheBuilder::keep_best_trained() {

@@ -25,10 +25,9 @@ class LightCache {
     bool has_light() const { return word_at(8) != kBarred && word_at(8) < kHasOdds; }
     LightOdds odds() const { return LightOdds(word_at(8)); }
     Rgb light() const { return Color::decode(word_at(8)); }
-    // The light in the brightest channel of the cells that touch it, to about 1%. It is infinite if
-    // none does.
-    float light_beside() const {
-      return float_of_bits(static_cast<uint32_t>(word_at(8) >> kBeside) << 16);
+    // The mean light about the pixels whose paths trained it, to about 1%. See CellLayout.
+    float surroundings() const {
+      return float_of_bits(static_cast<uint32_t>(word_at(8) >> kSurroundings) << 16);
     }
     Rgb slot(uint32_t number) const { return Color::decode(word_at(16 + size_t{8} * number)); }
 
@@ -63,9 +62,6 @@ class LightCache {
                         patch(place.x, patches_.x, columns_)];
   }
 
-  // The mean of the patches' light.
-  float usual_light() const { return usual_light_; }
-
   void prefetch(CacheCell cell) const {
     __builtin_prefetch(start_of(home_of(scramble(cell.key()))));
   }
@@ -84,16 +80,16 @@ class LightCache {
   using Color = SharedExponent<13>;
 
   struct Header {
-    uint32_t format = 2;
+    uint32_t format = 3;
     uint32_t training_paths = 0;
     uint32_t slots = 0;
     uint32_t homes = 0;  // There are kMostProbes more entries than this.
   };
 
   static constexpr size_t kMostProbes = 64;
-  static constexpr int kBeside = 48;  // Where the leading bits of `light_beside` follow a light.
-  static constexpr uint64_t kUnused = ~uint64_t{0};        // As a hash. Such an entry is barred.
-  static constexpr uint64_t kBarred = 0;                   // As a light. No colour is encoded so.
+  static constexpr int kSurroundings = 48;           // Where their leading bits follow a light.
+  static constexpr uint64_t kUnused = ~uint64_t{0};  // As a hash. Such an entry is barred.
+  static constexpr uint64_t kBarred = 0;             // As a light. No colour is encoded so.
   static constexpr uint64_t kHasOdds = uint64_t{1} << 63;  // The light's place has LightOdds.
 
   static size_t homes_for(size_t cells) { return cells + cells / 2; }
@@ -116,7 +112,6 @@ class LightCache {
   uint32_t columns_;
   uint32_t rows_;
   std::vector<float> light_about_;
-  float usual_light_ = 0;
 };
 
 // Makes a table's bytes, which are the same for any order and division of the cells. It takes about
@@ -136,7 +131,7 @@ class LightCacheBuilder {
     uint32_t first_color;
   };
 
-  static uint64_t encoded_light(const CellSums& settled, size_t row);
+  static uint64_t encoded_light(std::span<const Sum> sums);
   void keep_best_trained();
 
   LightCache::Header header_;

@@ -26,25 +26,29 @@ struct Cast {
               Goal::kClosestHit, false,   frame.salt_of(path.key.sample),
               kNoGlassPriority,  nullptr, traits_of(frame, path)};
     if (path.role == PathRay::Role::kPath) {
-      cast.filter = frame.objects.sight_filter(path.sight(), path.may_fork());
+      cast.filter = frame.objects.filter_for(
+          path.caught, frame.objects.sight_filter(path.sight(), path.may_fork()));
     } else if (path.role == PathRay::Role::kWalk) {
       cast.hit.distance = min(cast.hit.distance, path.walk.reach());
     } else {
       cast.within = path.retrace.label.within;
-      cast.filter = frame.objects.shadow_filter(path.retrace.label.blockers, cast.within);
+      cast.filter = frame.objects.filter_for(
+          path.caught, frame.objects.shadow_filter(path.retrace.label.blockers, cast.within));
     }
     return cast;
   }
   static Cast of_shadow(const Frame& frame, const ShadowRay& shadow, Cursor cursor = {}) {
-    return {shadow.leg().ray,
-            met_by(shadow),
-            cursor,
-            Goal::kAnyHit,
-            true,
-            frame.salt_of(shadow.key.sample),
-            shadow.label.within,
-            frame.objects.shadow_filter(shadow.label.blockers, shadow.label.within),
-            traits_of(frame, shadow)};
+    return {
+        shadow.leg().ray,
+        met_by(shadow),
+        cursor,
+        Goal::kAnyHit,
+        true,
+        frame.salt_of(shadow.key.sample),
+        shadow.label.within,
+        frame.objects.filter_for(
+            shadow.caught, frame.objects.shadow_filter(shadow.label.blockers, shadow.label.within)),
+        traits_of(frame, shadow)};
   }
 
   Query query() const { return {&ray, filter, &traits, salt, within, goal}; }

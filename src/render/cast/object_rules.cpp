@@ -24,6 +24,7 @@ class ObjectRules::Builder {
     const auto change = [&](Traits& traits) {
       traits.is_hidden = !setting.visible.value_or(!traits.is_hidden);
       traits.is_holdout = setting.holdout.value_or(traits.is_holdout);
+      traits.is_catcher = setting.shadow_catcher.value_or(traits.is_catcher);
       traits.casts_shadows = setting.casts_shadows.value_or(traits.casts_shadows);
       for (uint8_t bit = 1; const auto key : kSightKeys) {
         if (setting.*key)
@@ -155,7 +156,7 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
   }
   builder.for_all([&](Traits& traits) {
     if (!traits.casts_shadows) traits.unblocked = shadowless_;
-    has_holdouts_ |= traits.is_holdout;
+    has_holdouts_ |= traits.makes_a_hole();
     tells_lobes_apart_ |=
         traits.is_seen(Sight::kDiffuse) != traits.is_seen(Sight::kReflection) ||
         traits.is_seen(Sight::kTranslucency) != traits.is_seen(Sight::kRefraction);
@@ -163,6 +164,7 @@ ObjectRules::ObjectRules(const Shot& shot, const NameList& objects,
 
   solids_.count_kinds();
   make_filters();
+  if (std::ranges::any_of(shot.objects, &ObjectSetting::makes_catchers)) make_filters_of_plate();
 }
 
 // Only for the rays that may ignore something, since a filter slows a ray.
@@ -189,6 +191,16 @@ void ObjectRules::make_filters() {
     shadow_filters_.push_back(add(set > 0 || !some.casts_shadows || sheets != nullptr, {}, set));
   shadow_filters_.push_back(
       add(!some.is_seen(Sight::kRefraction) || sheets != nullptr, Sight::kRefraction, {}));
+}
+
+void ObjectRules::make_filters_of_plate() {
+  const auto add_for = [&](ObjectFilter& usual) {
+    ObjectFilter& own = filters_.emplace_back(usual);
+    own.is_of_plate = true;
+    usual.of_plate = &own;
+  };
+  for (size_t i = filters_.size(); i-- > 0;) add_for(filters_[i]);
+  add_for(plain_filter_);
 }
 
 bool ObjectRules::are_counted(LinkSet blockers, const CountedLights& counted) const {
@@ -251,7 +263,7 @@ bool ObjectRules::blocks(NameKey object, LinkSet blockers) const {
 
 bool ObjectFilter::ignores(NameKey object) const {
   const ObjectRules::Traits& traits = rules->traits_of(object);
-  return traits.is_hidden ||
+  return traits.is_hidden || (is_of_plate && !traits.is_catcher) ||
          ((!sight || !traits.is_seen(*sight)) &&
           (!blockers || rules->blockers_.lacking(traits.unblocked).has(*blockers)));
 }

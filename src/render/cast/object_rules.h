@@ -4,6 +4,7 @@
 #include <unordered_map>
 
 #include "render/cast/solid_rules.h"
+#include "render/path/caught.h"
 #include "render/path/sight.h"
 #include "scene/scene_names.h"
 #include "shading/lights/light_controls.h"
@@ -25,6 +26,8 @@ struct ObjectFilter {
   // has the two, only an object of which both are true.
   std::optional<Sight> sight;
   std::optional<LinkSet> blockers;
+  bool is_of_plate = false;  // It also ignores every object that is no shadow catcher.
+  const ObjectFilter* of_plate = nullptr;  // Its like that does so, if the shot has catchers.
 };
 
 // What a shot says of the scene's objects: which are held out, or hidden from which rays, which
@@ -56,6 +59,17 @@ class ObjectRules {
     return filter == nullptr && within != kNoGlassPriority ? &plain_filter_ : filter;
   }
 
+  // What one of those filters becomes for a ray that may be caught.
+  const ObjectFilter* filter_for(Caught caught, const ObjectFilter* usual) const {
+    if (caught != Caught::kInPlate) [[likely]]
+      return usual;
+    return (usual != nullptr ? *usual : plain_filter_).of_plate;
+  }
+  // Whether such a ray neither meets the object nor gets its light. Zero stands for no object.
+  bool is_left_out(Caught caught, NameKey object) const {
+    return caught == Caught::kInPlate && object != 0 && !traits_of(object).is_catcher;
+  }
+
   // Whether the shapes of the shot's area lights are among a set of blockers, and whether its fog
   // is.
   bool shot_lights_block(LinkSet blockers) const;
@@ -67,7 +81,9 @@ class ObjectRules {
   const SolidRules& solids() const { return solids_; }
 
   bool has_holdouts() const { return has_holdouts_; }
-  bool is_holdout(NameKey object) const { return traits_of(object).is_holdout; }
+  // A shadow catcher is a holdout too. It catches nothing if the shot also holds it out.
+  bool is_holdout(NameKey object) const { return traits_of(object).makes_a_hole(); }
+  bool catches_shadows(NameKey object) const { return traits_of(object).catches_shadows(); }
   bool is_hidden(NameKey object) const { return traits_of(object).is_hidden; }
 
   // Whether some objects cast no shadows, or are hidden from some scattered rays.
@@ -103,6 +119,8 @@ class ObjectRules {
     static constexpr uint8_t bit_of(Sight sight) { return 1 << static_cast<int>(sight); }
     bool is_seen(Sight sight) const { return (unseen_by & bit_of(sight)) == 0; }
     bool forks() const { return !casts_shadows || (unseen_by & ~bit_of(Sight::kCamera)) != 0; }
+    bool makes_a_hole() const { return is_holdout || is_catcher; }
+    bool catches_shadows() const { return is_catcher && !is_holdout; }
 
     LinkClass unlinked = 0;
     LinkClass unblocked = 0;
@@ -110,6 +128,7 @@ class ObjectRules {
     bool casts_shadows = true;
     bool is_hidden = false;
     bool is_holdout = false;
+    bool is_catcher = false;
   };
   class Builder;
 
@@ -120,6 +139,7 @@ class ObjectRules {
   bool blocks(NameKey object, LinkSet blockers) const;
   bool are_counted(LinkSet blockers, const CountedLights& counted) const;
   void make_filters();
+  void make_filters_of_plate();
 
   const MaterialOverrides& materials_;
   std::shared_ptr<const LinkTable> receivers_;
@@ -132,7 +152,7 @@ class ObjectRules {
   std::array<std::array<const ObjectFilter*, static_cast<size_t>(Sight::kCount)>, 2>
       sight_filters_{};
   std::vector<const ObjectFilter*> shadow_filters_;
-  const ObjectFilter plain_filter_{this, nullptr, {}, kEveryObject};
+  ObjectFilter plain_filter_{this, nullptr, {}, kEveryObject};
   bool has_holdouts_ = false;
   bool has_forks_ = false;
   bool tells_lobes_apart_ = false;

@@ -1,8 +1,9 @@
 #include "render/film/closest_hits.h"
 
+#include <fmt/format.h>
+
 #include <cmath>
 
-#include "render/film/hit_layers.h"
 #include "render/image/image.h"
 
 namespace ferry {
@@ -19,10 +20,9 @@ std::string channel_of(const HitLayer& layer, size_t index) {
 std::unique_ptr<FilmPart> ClosestHits::for_shot(const Shot& shot) {
   ClosestHits part;
   part.has_half_floats_ = shot.half_floats;
-  for (const HitLayer& layer : kHitLayers) {
-    if (!layer.is_closest_in(shot.aovs)) continue;
-    const bool is_depth = layer.wants_mean == &Aovs::depth;
-    part.layers_.push_back({&layer, is_depth ? 0 : part.value_count_});
+  for (const HitLayer& layer : closest_layers_of(shot.aovs)) {
+    const bool is_depth = layer.name == "depth";
+    part.layers_.push_back({layer, is_depth ? 0 : part.value_count_});
     if (!is_depth) part.value_count_ += layer.letters.size();
   }
   FERRY_ASSERT(part.value_count_ <= ClosestHit::kMostValues);
@@ -32,8 +32,8 @@ std::unique_ptr<FilmPart> ClosestHits::for_shot(const Shot& shot) {
 void ClosestHits::add_hit(Pixel pixel, const FirstHit& hit) {
   ClosestHit entry{pixel, {comparable(hit.depth)}};
   for (const auto& [kind, first] : layers_) {
-    for (size_t i = 0; i < kind->letters.size(); ++i)
-      entry.values[first + i] = comparable(kind->value(hit, static_cast<int>(i)));
+    for (size_t i = 0; i < kind.letters.size(); ++i)
+      entry.values[first + i] = comparable(kind.value(hit, static_cast<int>(i)));
   }
   add(entry);
 }
@@ -54,10 +54,10 @@ size_t ClosestHits::bytes_in_a_state(uint32_t /*samples*/) const {
 
 void ClosestHits::describe(Image& header) const {
   for (const Layer& layer : layers_) {
-    for (size_t i = 0; i < layer.kind->letters.size(); ++i) {
-      const std::string channel = channel_of(*layer.kind, i);
+    for (size_t i = 0; i < layer.kind.letters.size(); ++i) {
+      const std::string channel = channel_of(layer.kind, i);
       header.channels.try_emplace(channel);
-      if (has_half_floats_ && !layer.kind->is_length) header.half_channels.insert(channel);
+      if (has_half_floats_ && !layer.kind.is_length) header.half_channels.insert(channel);
     }
   }
 }
@@ -65,8 +65,8 @@ void ClosestHits::describe(Image& header) const {
 void ClosestHits::develop(const PixelRect& rect, uint32_t /*samples*/, Image& image) const {
   const std::vector<ClosestHit> hits = listed();
   for (const auto& [kind, first] : layers_) {
-    for (size_t i = 0; i < kind->letters.size(); ++i) {
-      float* plane = image.cleared(channel_of(*kind, i), rect);
+    for (size_t i = 0; i < kind.letters.size(); ++i) {
+      float* plane = image.cleared(channel_of(kind, i), rect);
       for (const ClosestHit& hit : hits)
         plane[image.place_of(hit.pixel.x, hit.pixel.y)] = hit.values[first + i];
     }
@@ -76,7 +76,7 @@ void ClosestHits::develop(const PixelRect& rect, uint32_t /*samples*/, Image& im
 std::vector<std::string> ClosestHits::layers() const {
   std::vector<std::string> names;
   names.reserve(layers_.size());
-  for (const Layer& layer : layers_) names.emplace_back(layer.kind->name);
+  for (const Layer& layer : layers_) names.emplace_back(layer.kind.name);
   return names;
 }
 
@@ -87,14 +87,14 @@ std::vector<Rgb> ClosestHits::proof(const std::string& layer, const TileGrid& sq
     std::optional<ClosestHit>& own = closest[squares.tile_of(hit.pixel)];
     if (!own || hit.values < own->values) own = hit;
   }
-  const auto [kind, first] =
-      *std::ranges::find(layers_, layer, [](const Layer& one) { return one.kind->name; });
+  const auto& [kind, first] =
+      *std::ranges::find(layers_, layer, [](const Layer& one) { return one.kind.name; });
   std::vector<Rgb> colours(squares.count());
   for (size_t square = 0; square < colours.size(); ++square) {
     const std::array values = closest[square].value_or(ClosestHit{}).values;
-    for (size_t i = 0; i < kind->letters.size(); ++i)
+    for (size_t i = 0; i < kind.letters.size(); ++i)
       colours[square][static_cast<int>(i)] = values[first + i];
-    if (kind->letters.size() == 1) colours[square] = Rgb::gray(values[first]);
+    if (kind.letters.size() == 1) colours[square] = Rgb::gray(values[first]);
   }
   return colours;
 }

@@ -2,16 +2,16 @@
 
 #include <array>
 
+#include "render/film/hit_layers.h"
 #include "render/film/listed_part.h"
 
 namespace ferry {
 
-struct HitLayer;
 struct Shot;
 
 // What one sample of a pixel hit.
 struct ClosestHit {
-  static constexpr size_t kMostValues = 9;
+  static constexpr size_t kMostValues = 9 + 3 * kMostPrimvarLayers;
 
   Pixel pixel;
   // The depth, and then the channels of each other layer that the shot asks for. The rest are zero.
@@ -44,7 +44,7 @@ class ClosestHits final : public ListedPart<ClosestHits, ClosestHit> {
 
  private:
   struct Layer {
-    const HitLayer* kind;
+    HitLayer kind;
     size_t first_value;
   };
 

@@ -1,5 +1,6 @@
 #include "render/film/film.h"
 
+#include "render/image/deep_image.h"
 #include "render/image/frame_attributes.h"
 #include "shading/shot/light_cache_shot.h"
 
@@ -50,6 +51,11 @@ Image image_header(const Shot& shot, const BlobId& scene) {
   return image;
 }
 
+Image header_of_both(const Shot& shot, const BlobId& scene) {
+  const Image flat = image_header(shot, scene);
+  return shot.aovs.deep ? with_deep_channels(flat) : flat;
+}
+
 Image blank_image(const Shot& shot, const BlobId& scene) {
   return image_header(shot, scene).blank(shot.window());
 }
@@ -61,6 +67,10 @@ void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, I
                rect.y1 <= window.y1);
   FERRY_ASSERT(tile.channel_count() == layout.channel_count() &&
                tile.parts().size() == layout.parts().size());
+  if (has_deep_channels(image)) {
+    tile.parts().develop_deep(rect, samples, image);
+    if (!image.channels.contains(kSamplesChannel)) return;
+  }
   std::vector<float*> planes;
   for (const FilmLayout::Channel& channel : layout.channels())
     planes.push_back(image.channels.at(channel.name).data());
@@ -79,6 +89,13 @@ void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, I
   }
   tile.parts().develop(rect, samples, image);
   image.round_halves(rect);
+}
+
+Image deep_tile(const FilmLayout& layout, const TileSums& tile, uint32_t samples) {
+  Image image = with_deep_channels({.window = tile.rect()});
+  image.allocate();
+  develop(layout, tile, samples, image);
+  return image;
 }
 
 }  // namespace ferry

@@ -45,10 +45,15 @@ class TileSums {
 
 // Its channels have names but no values yet. Its attributes say how to render it again.
 Image image_header(const Shot& shot, const BlobId& scene);
-// The same, black and with no samples.
+// The same, with the channels of the shot's deep image too, if it has one.
+Image header_of_both(const Shot& shot, const BlobId& scene);
+// The flat image, black and with no samples.
 Image blank_image(const Shot& shot, const BlobId& scene);
 
-// Writes a tile's layers and its count. Different tiles may be written from different threads.
+// Writes a tile's layers and its count into a flat image, a deep one, or one that has the channels
+// of both. Different tiles may be written from different threads.
 void develop(const FilmLayout& layout, const TileSums& tile, uint32_t samples, Image& image);
+// Returns a tile's deep channels alone.
+Image deep_tile(const FilmLayout& layout, const TileSums& tile, uint32_t samples);
 
 }  // namespace ferry

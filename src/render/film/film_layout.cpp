@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "render/film/hit_layers.h"
-
 namespace ferry {
 namespace {
 
@@ -17,26 +15,29 @@ constexpr uint32_t kSpecular = 3;
 }  // namespace
 
 FilmLayout::FilmLayout(const Shot& shot)
-    : groups_(shot), parts_(shot), has_cuts_(shot.is_training) {
+    : groups_(shot),
+      parts_(shot),
+      hit_layers_(mean_layers_of(shot.aovs)),
+      has_cuts_(shot.is_training) {
   const Aovs& aovs = shot.aovs;
   add_channels("", "RGB", Source::kBeauty, 0);
   add_channels("", "A", Source::kMean, kAlpha);
   ungrouped_ = has_cuts_ ? kFirstOfCut + 4 : kAlpha + 1;
-  for (const HitLayer& layer : kHitLayers) {
-    if (!(aovs.*layer.wants_mean)) continue;
-    hit_layers_.push_back(&layer);
-    add_channels(layer.name_of_mean(aovs), layer.letters,
-                 layer.is_length ? Source::kMeanOverHits : Source::kMean, ungrouped_);
+  for (const HitLayer& layer : hit_layers_) {
+    add_channels(layer.name, layer.letters, layer.is_length ? Source::kMeanOverHits : Source::kMean,
+                 ungrouped_);
     ungrouped_ += static_cast<uint32_t>(layer.letters.size());
   }
 
   add_path_layers(aovs);
 
   summed_groups_ = aovs.light_groups ? static_cast<uint32_t>(groups_.names().size()) : 1;
-  channel_count_ = ungrouped_ + 3 * (summed_groups_ - 1);
+  channel_count_ =
+      ungrouped_ + 3 * (summed_groups_ - 1) + (aovs.shadow_catcher ? kSumsOfCatchers : 0);
   FERRY_ASSERT(channel_count_ <= kMaxChannels);
   for (LightGroup group = 0; group != summed_groups_ && aovs.light_groups; ++group)
     add_channels("light_" + groups_.names()[group], "RGB", Source::kMean, first_of(group));
+  if (aovs.shadow_catcher) add_channels(kCatcherLayer, "RGB", Source::kShadowCatcher, 0);
 }
 
 void FilmLayout::add_path_layers(const Aovs& aovs) {
@@ -72,11 +73,30 @@ uint32_t FilmLayout::add_first_hit(const FirstHit& hit, Sum* pixel) const {
   }
   uint32_t next = kAlpha;
   pixel[next++] += to_sum(1);
-  for (const HitLayer* layer : hit_layers_) {
-    for (int i = 0; std::cmp_less(i, layer->letters.size()); ++i)
-      pixel[next++] += to_sum(layer->value(hit, i));
+  for (const HitLayer& layer : hit_layers_) {
+    for (int i = 0; std::cmp_less(i, layer.letters.size()); ++i)
+      pixel[next++] += to_sum(layer.value(hit, i));
   }
   return next;
+}
+
+uint32_t FilmLayout::add_caught_light(const Contribution& light, Sum* pixel) const {
+  Sum* sums = pixel + (channel_count_ - kSumsOfCatchers) + first_sum_of(light.caught);
+  for (int i = 0; i < (light.caught == Caught::kCount ? 1 : 3); ++i)
+    sums[i] += to_sum(light.color[i]);
+  return channel_count_;
+}
+
+// It is a mean over the samples in which the plate shows. Those that were not caught count as one.
+float FilmLayout::factor_on_plate(const Sum* pixel, uint32_t samples, uint32_t channel) const {
+  const auto sum = [&](Caught caught, uint32_t i) {
+    return static_cast<double>(pixel[channel_count_ - kSumsOfCatchers + first_sum_of(caught) + i]);
+  };
+  const double open = samples * 0x1p40 - static_cast<double>(pixel[kAlpha]);
+  const double in_plate = sum(Caught::kInPlate, channel);
+  if (!(open > 0 && in_plate > 0)) return 1;
+  const double share = min(sum(Caught::kCount, 0) / open, 1.0);
+  return static_cast<float>(1 - share + share * (sum(Caught::kInScene, channel) / in_plate));
 }
 
 Sum FilmLayout::beauty(const Sum* pixel, uint32_t channel) const {
@@ -102,6 +122,7 @@ void FilmLayout::develop(const Sum* pixel, uint32_t samples, std::span<float> va
       case Source::kEmission:
         value = mean(beauty(pixel, i) - passes[kDiffuse + i] - passes[kSpecular + i], all);
         break;
+      case Source::kShadowCatcher: value = factor_on_plate(pixel, samples, i); break;
     }
   }
 }

@@ -7,11 +7,10 @@
 
 #include "base/error.h"
 #include "render/film/film_parts.h"
+#include "render/film/hit_layers.h"
 #include "render/film/path_layers.h"
 
 namespace ferry {
-
-struct HitLayer;
 
 // Which sums a pixel has, and which channels of the image are developed from them. The sums are, in
 // order and where the shot asks for them:
@@ -21,6 +20,7 @@ struct HitLayer;
 //   the diffuse and the specular light of all groups
 //   the light of each further path expression
 //   each further group's light
+//   the light of the shadow catchers in the scene and in the plate, and their samples (caught.h)
 //
 // The training of a light cache has a cut in the place of alpha: its cell's key, and its weight.
 //
@@ -33,8 +33,10 @@ class FilmLayout {
   // Raise it if a shot's sums change their order, scale or meaning. Finished images are kept as
   // sums, so a version that raises it should go on developing the formats before.
   static constexpr uint8_t kFormat = 1;
+  static constexpr uint32_t kSumsOfCatchers = 7;
   static constexpr uint32_t kMaxChannels =
-      13 + 3 * (LightGroups::kMost + PathAutomaton::kMostLayers);
+      13 + kSumsOfCatchers +
+      3 * (LightGroups::kMost + PathAutomaton::kMostLayers + kMostPrimvarLayers);
 
   static constexpr uint32_t kFirstOfCut = 3;
 
@@ -42,8 +44,9 @@ class FilmLayout {
     enum class Source {
       kMean,          // Of the sum numbered `index`, over all samples.
       kMeanOverHits,  // The same, over the samples that hit something.
-      kBeauty,        // For these two, `index` is 0 for red, 1 for green and 2 for blue.
+      kBeauty,        // For these three, `index` is 0 for red, 1 for green and 2 for blue.
       kEmission,
+      kShadowCatcher,
     };
 
     std::string name;
@@ -68,6 +71,8 @@ class FilmLayout {
 
   // Each of these adds to one pixel's sums, and returns how many of them, from the first, it spans.
   uint32_t add_light(const Contribution& light, Sum* pixel) const {
+    if (light.caught != Caught::kNo) [[unlikely]]
+      return add_caught_light(light, pixel);
     const uint32_t first = first_of(light.group);
     for (int i = 0; i < 3; ++i) pixel[first + i] += to_sum(light.color[i]);
     if (!paths_) return first + 3;
@@ -91,10 +96,12 @@ class FilmLayout {
   void add_channels(std::string_view layer, std::string_view letters, Channel::Source source,
                     uint32_t first_index);
   void add_path_layers(const Aovs& aovs);
+  uint32_t add_caught_light(const Contribution& light, Sum* pixel) const;
+  float factor_on_plate(const Sum* pixel, uint32_t samples, uint32_t channel) const;
 
   LightGroups groups_;
   FilmParts parts_;
-  std::vector<const HitLayer*> hit_layers_;
+  std::vector<HitLayer> hit_layers_;
   std::vector<Channel> channels_;
   std::shared_ptr<const PathLayers> paths_;
   uint32_t first_of_paths_;

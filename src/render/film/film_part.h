@@ -13,7 +13,6 @@ namespace ferry {
 
 struct FirstHit;
 struct Image;
-class NameList;
 
 // A tile's samples are taken in rounds of this many, which end at the same counts for everyone.
 inline constexpr uint32_t kSamplesInARound = 32;
@@ -59,11 +58,15 @@ class FilmPart {
 
   // Adds the part's channels and attributes to an image that has no pixels yet.
   virtual void describe(Image& header) const = 0;
-  // A part that lists the scene's objects in the header says so, since that takes a download.
-  virtual bool lists_objects() const { return false; }
-  virtual void list_objects(const NameList& /*objects*/, Image& /*header*/) const {}
+  // A part that lists names from the scene's index in the header says so, since that takes a
+  // download.
+  virtual bool lists_names() const { return false; }
+  virtual void list_names(ByteView /*index*/, Image& /*header*/) const {}
   // Writes every pixel of `rect` in the part's channels.
   virtual void develop(const PixelRect& rect, uint32_t samples, Image& image) const = 0;
+  // The same for a part of the deep image (render/image/deep_image.h).
+  virtual void develop_deep(const PixelRect& /*rect*/, uint32_t /*samples*/,
+                            Image& /*image*/) const {}
   // The names under which the web pages offer the part's pictures.
   virtual std::vector<std::string> layers() const = 0;
   // Returns three values for each square of pixels in one of those layers (render/proof.h).

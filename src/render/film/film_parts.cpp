@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "render/film/closest_hits.h"
+#include "render/film/depth_slabs.h"
 #include "render/film/mattes.h"
 
 namespace ferry {
@@ -11,8 +12,9 @@ namespace {
 // Each row returns an empty part, or null if the shot does not ask for it. Stored tile states have
 // their parts in this order, so add new rows at the end.
 constexpr std::unique_ptr<FilmPart> (*kKindsOfPart[])(const Shot&) = {
-    &Mattes::for_shot,
-    &ClosestHits::for_shot,
+    &Mattes::for_shot<NameKind::kObject>,   &ClosestHits::for_shot,
+    &Mattes::for_shot<NameKind::kMaterial>, &Mattes::for_shot<NameKind::kAsset>,
+    &Mattes::for_shot<NameKind::kInstance>, &DepthSlabs::for_shot,
 };
 
 }  // namespace
@@ -72,16 +74,18 @@ void FilmParts::describe(Image& header) const {
   for (const auto& part : parts_) part->describe(header);
 }
 
-bool FilmParts::lists_objects() const {
-  return std::ranges::any_of(parts_, &FilmPart::lists_objects);
-}
+bool FilmParts::lists_names() const { return std::ranges::any_of(parts_, &FilmPart::lists_names); }
 
-void FilmParts::list_objects(const NameList& objects, Image& header) const {
-  for (const auto& part : parts_) part->list_objects(objects, header);
+void FilmParts::list_names(ByteView index, Image& header) const {
+  for (const auto& part : parts_) part->list_names(index, header);
 }
 
 void FilmParts::develop(const PixelRect& rect, uint32_t samples, Image& image) const {
   for (const auto& part : parts_) part->develop(rect, samples, image);
+}
+
+void FilmParts::develop_deep(const PixelRect& rect, uint32_t samples, Image& image) const {
+  for (const auto& part : parts_) part->develop_deep(rect, samples, image);
 }
 
 std::vector<std::string> FilmParts::layers() const {

@@ -40,9 +40,10 @@ class FilmParts {
   size_t bytes_in_a_state(uint32_t samples) const;
 
   void describe(Image& header) const;
-  bool lists_objects() const;
-  void list_objects(const NameList& objects, Image& header) const;
+  bool lists_names() const;
+  void list_names(ByteView index, Image& header) const;
   void develop(const PixelRect& rect, uint32_t samples, Image& image) const;
+  void develop_deep(const PixelRect& rect, uint32_t samples, Image& image) const;
   std::vector<std::string> layers() const;
   // `layer` must be one of `layers`.
   std::vector<Rgb> proof(const std::string& layer, const TileGrid& squares, uint32_t samples) const;

@@ -14,16 +14,26 @@ IndirectClamp::IndirectClamp(const Shot& shot) : limit_(to_float(shot.clamp)) {
   paths_ = film.paths();
   sums_of_paths_ = film.sums_of_paths();
   has_passes_ = shot.aovs.has_passes();
-  channel_count_ = 3 * group_count_ + sums_of_paths_;
+  channel_count_ = sums_of_beauty_ = 3 * group_count_ + sums_of_paths_;
   sums_of_hits_ = film.channel_count() - channel_count_;
+  if (!shot.aovs.shadow_catcher) return;
+  sums_of_hits_ -= FilmLayout::kSumsOfCatchers;
+  channel_count_ += first_sum_of(Caught::kCount);
 }
 
 void IndirectClamp::add_light(const Contribution& light, Sum* sample) const {
-  for (int i = 0; i < 3; ++i) sample[first_of(light.group) + i] += to_sum(light.color[i]);
-  if (paths_) paths_->add_light(light, sample + kFirstOfPaths);
+  const bool is_caught = light.caught != Caught::kNo;
+  Sum* sums =
+      sample + (is_caught ? sums_of_beauty_ + first_sum_of(light.caught) : first_of(light.group));
+  for (int i = 0; i < 3; ++i) sums[i] += to_sum(light.color[i]);
+  if (paths_ && !is_caught) paths_->add_light(light, sample + kFirstOfPaths);
 }
 
 void IndirectClamp::add_sample(const Sum* sample, Sum* pixel) const {
+  if (channel_count_ > sums_of_beauty_) {
+    add_caught_path(sample, Caught::kInScene, pixel);
+    add_caught_path(sample, Caught::kInPlate, pixel);
+  }
   Sum brightest = 0;
   for (uint32_t channel = 0; channel < 3; ++channel) {
     Sum total = 0;
@@ -33,11 +43,22 @@ void IndirectClamp::add_sample(const Sum* sample, Sum* pixel) const {
   }
   const double limit = limit_ * 0x1p40;
   if (static_cast<double>(brightest) <= limit) {
-    for (uint32_t i = 0; i < channel_count_; ++i) pixel[in_pixel(i)] += sample[i];
+    for (uint32_t i = 0; i < sums_of_beauty_; ++i) pixel[in_pixel(i)] += sample[i];
     return;
   }
   for (uint32_t channel = 0; channel < 3; ++channel)
     add_scaled(sample, channel, limit / static_cast<double>(brightest), pixel);
+}
+
+void IndirectClamp::add_caught_path(const Sum* sample, Caught caught, Sum* pixel) const {
+  const uint32_t first = sums_of_beauty_ + first_sum_of(caught);
+  const auto brightest = static_cast<double>(*std::max_element(sample + first, sample + first + 3));
+  const double limit = limit_ * 0x1p40;
+  for (uint32_t i = first; i < first + 3; ++i) {
+    pixel[in_pixel(i)] +=
+        brightest <= limit ? sample[i]
+                           : static_cast<Sum>(static_cast<double>(sample[i]) * (limit / brightest));
+  }
 }
 
 // It is the running totals that are rounded. So the beauty does not depend on how the lights are

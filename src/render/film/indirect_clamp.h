@@ -10,6 +10,7 @@ namespace ferry {
 // A shadow ray never reports back to its path, so no ray can know what its sample has gathered.
 // Indirect light is therefore summed by sample (SampleSums, SplitSamples), and limited once it has
 // all arrived. A sample has the sums of a pixel, without alpha and the layers of the first hit.
+// Each of the two paths that a shadow catcher adds is limited as a sample of its own.
 class IndirectClamp {
  public:
   IndirectClamp() = default;
@@ -46,6 +47,7 @@ class IndirectClamp {
     return group == 0 || group_count_ == 1 ? 0 : sums_of_paths_ + 3 * group;
   }
   uint32_t in_pixel(uint32_t index) const { return index < 3 ? index : index + sums_of_hits_; }
+  void add_caught_path(const Sum* sample, Caught caught, Sum* pixel) const;
   void add_scaled(const Sum* sample, uint32_t channel, double scale, Sum* pixel) const;
 
   float limit_ = 0;
@@ -55,6 +57,7 @@ class IndirectClamp {
   bool has_passes_ = false;
   uint32_t channel_count_ = 0;
   uint32_t sums_of_hits_ = 0;
+  uint32_t sums_of_beauty_ = 0;  // Any others are those of the caught paths.
 };
 
 }  // namespace ferry

@@ -67,9 +67,9 @@ class ListedPart : public FilmPart {
   static constexpr size_t kLeastToCompact = 256;
 
   static std::vector<Entry> compacted(std::vector<Entry> entries) {
-    std::ranges::sort(entries, {}, &Entry::key);
+    std::ranges::sort(entries, {}, [](const Entry& entry) { return entry.key(); });
     size_t kept = 0;
-    for (const Entry entry : entries) {
+    for (const Entry& entry : entries) {
       if (kept > 0 && entries[kept - 1].key() == entry.key()) {
         entries[kept - 1].absorb(entry);
       } else {

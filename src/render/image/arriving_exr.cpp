@@ -2,6 +2,7 @@
 
 #include <tbb/parallel_for.h>
 
+#include "render/image/deep_image.h"
 #include "render/image/exr.h"
 
 namespace ferry {
@@ -10,11 +11,19 @@ ArrivingExr::ArrivingExr(const std::filesystem::path& path, const Image& image, 
                          bool may_lack_tiles)
     : path_(path), grid_(image.window, tile_side), header_(image.blank({})) {
   header_.window = image.window;
-  if (header_.exr.has_usual_form() && !may_lack_tiles) {
+  if (header_.exr.has_usual_form() && !may_lack_tiles && !has_deep_channels(header_)) {
     tiled_.emplace(path, header_, tile_side);
   } else {
     spool_.emplace(path);
   }
+}
+
+uint64_t ArrivingExr::most_bytes(const Image& header, uint32_t tile_side, int threads) {
+  constexpr uint64_t kBytesOfASpooledTile = 64;
+  const uint64_t rows = min(rows_in_a_band(header, tile_side), header.window.height());
+  return TileGrid(header.window, tile_side).count() * kBytesOfASpooledTile +
+         rows * header.window.width() * header.channels.size() * sizeof(float) +
+         exr_writing_bytes(header, threads);
 }
 
 void ArrivingExr::add(uint32_t tile, ByteView data) {

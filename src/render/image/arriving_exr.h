@@ -6,14 +6,17 @@
 namespace ferry {
 
 // Writes an EXR file from the film's compressed tiles, which come in any order, and never holds the
-// whole image. In the usual form they go straight into a tiled file. For any other they wait on the
-// disk, until `commit` turns them into scan lines, a band at a time.
+// whole image. In the usual form they go straight into a tiled file. For any other, and for a deep
+// image, they wait on the disk, until `commit` turns them into scan lines, a band at a time.
 class ArrivingExr {
  public:
   // Only the header of `image` counts. If it `may_lack_tiles`, the file has scan lines in any form,
   // and those tiles are black.
   ArrivingExr(const std::filesystem::path& path, const Image& image, uint32_t tile_side,
               bool may_lack_tiles = false);
+
+  // The memory that it takes for a file of scan lines.
+  static uint64_t most_bytes(const Image& header, uint32_t tile_side, int threads);
 
   // Once for each tile, from any thread.
   void add(uint32_t tile, ByteView data);

@@ -17,14 +17,13 @@
 #include "base/error.h"
 #include "base/system/file.h"
 #include "base/units.h"
+#include "render/image/deep_exr.h"
 #include "render/image/exr_header.h"
-#include "render/image/exr_reader.h"
 #include "render/image/half_float.h"
 
 namespace ferry {
 namespace {
 
-constexpr uint64_t kMaxValues = uint64_t{1} << 32;
 constexpr uint32_t kRowsAtOnce = 64;
 // The lossy coder works in halves, and its error would make the brightest of those infinite.
 constexpr float kMostLossy = 32768;
@@ -95,6 +94,11 @@ class ScanLines {
  public:
   ScanLines(Imf::OStream& stream, const Image& header, const ExrSettings& form) {
     start_exr_threads();
+    if (has_deep_channels(header)) {
+      deep_.emplace(stream, deep_exr_header(header),
+                    min(Imf::globalThreadCount(), kMostDeepThreads));
+      return;
+    }
     const std::vector<Imf::Header> headers = exr_headers(header, form);
     const int threads = writing_threads(form, Imf::globalThreadCount());
     if (form.parts) {
@@ -106,6 +110,7 @@ class ScanLines {
 
   // The next rows, which are all of that image's.
   void add(const Image& image) {
+    if (deep_) return write_deep_rows(image, *deep_);
     for (PixelRect rows = image.window; rows.y0 < image.window.y1; rows.y0 = rows.y1) {
       rows.y1 = min(rows.y0 + kRowsAtOnce, image.window.y1);
       if (whole_) write_rows(image, rows, *whole_);
@@ -152,6 +157,7 @@ class ScanLines {
 
   std::optional<Imf::OutputFile> whole_;
   std::optional<Imf::MultiPartOutputFile> parts_;
+  std::optional<Imf::DeepScanLineOutputFile> deep_;
 };
 
 void write_scan_lines(const Image& header, const std::filesystem::path& path,
@@ -170,6 +176,8 @@ void write_scan_lines(const Image& header, const std::filesystem::path& path,
 
 // OpenEXR gives each thread two chunks at a time, and each takes 3.5 times its size to compress.
 uint64_t exr_writing_bytes(const Image& image, int threads) {
+  if (has_deep_channels(image))  // Its rows are also copied for OpenEXR.
+    return image.channels.size() * sizeof(float) * image.window.width() * kDeepRowsAtOnce * 9 / 2;
   const uint64_t rows =
       uint64_t{rows_in_a_chunk(image.exr)} * max(writing_threads(image.exr, threads), 1);
   const uint64_t buffers = 7 * image.channels.size() * sizeof(float) * rows;
@@ -225,16 +233,6 @@ Bytes encode_tiled_exr_header(const Image& image, uint32_t tile_side) {
       stream, Imf::EXR_VERSION | Imf::TILED_FLAG | (has_long_names ? Imf::LONG_NAMES_FLAG : 0));
   header.writeTo(stream, true);
   return bytes;
-}
-
-Image read_exr(const std::filesystem::path& path) {
-  ExrReader reader(path);
-  Image image = reader.header();
-  if (image.channels.size() * image.window.area() > kMaxValues)
-    throw BadInput("{}: cannot be read: it holds more than {} values", path.string(), kMaxValues);
-  image.allocate();
-  reader.read(image);
-  return image;
 }
 
 decltype(Image::attributes) exr_attributes(const std::string& encoded) try {

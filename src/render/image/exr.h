@@ -7,7 +7,7 @@
 #include "render/image/image.h"
 
 // EXR files that name their colour space. The frame is the display window, and a crop or an
-// overscan is the data window.
+// overscan is the data window. A deep image (deep_image.h) has deep scan lines, and only one form.
 namespace ferry {
 
 // One part, without loss, whatever form the image asks for.
@@ -24,7 +24,6 @@ uint32_t rows_in_a_band(const Image& header, uint32_t least);
 uint64_t exr_writing_bytes(const Image& image, int threads);
 // All that comes before the table of offsets, in a file of ZIP tiles that are in no set order.
 Bytes encode_tiled_exr_header(const Image& image, uint32_t tile_side);
-Image read_exr(const std::filesystem::path& path);
 // The attributes of what `encode_exr` gave. Throws BadInput.
 decltype(Image::attributes) exr_attributes(const std::string& encoded);
 

@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/system/file.h"
+#include "render/image/deep_exr.h"
 #include "render/image/exr_header.h"
 
 namespace ferry {
@@ -19,7 +20,11 @@ constexpr int kMostReadingThreads = 8;  // Each has buffers of its own.
 
 // Reading would leave out or round whatever an Image cannot hold.
 void require_plain_part(const Imf::Header& header, const Imf::Header& first) {
-  if (header.hasType() && Imf::isDeepData(header.type())) throw BadInput("it has deep pixels");
+  if (header.hasType() && Imf::isDeepData(header.type())) {
+    throw BadInput(
+        "it has deep pixels, and Ferry reads those only as one part of scan lines, with A, Z and "
+        "ZBack in floats");
+  }
   if (header.hasTileDescription() && header.tileDescription().mode != Imf::ONE_LEVEL)
     throw BadInput("it has several levels, and Ferry reads one");
   if (header.dataWindow() != first.dataWindow())
@@ -53,6 +58,7 @@ struct ExrReader::Parts {
       : file(path.c_str(), min(Imf::globalThreadCount(), kMostReadingThreads)) {}
 
   Imf::MultiPartInputFile file;
+  std::optional<Imf::DeepScanLineInputPart> deep;
   // For each part, the image's name of each of its channels.
   std::vector<std::map<std::string, std::string>> names;
 };
@@ -64,6 +70,11 @@ ExrReader::ExrReader(const std::filesystem::path& path) : path_(path) {
     parts_ = std::make_unique<Parts>(path);
     const Imf::MultiPartInputFile& file = parts_->file;
     header_ = image_of_exr_header(file.header(0));
+    if (file.parts() == 1 && is_like_deep_exr_header(file.header(0))) {
+      header_ = deep_header(header_);
+      parts_->deep.emplace(parts_->file, 0);
+      return;
+    }
     for (int part = 0; part < file.parts(); ++part) {
       const Imf::Header& header = file.header(part);
       require_plain_part(header, file.header(0));
@@ -83,6 +94,7 @@ ExrReader::~ExrReader() = default;
 void ExrReader::read(Image& rows) {
   const Imath::Box2i box = exr_box(rows.window, header_.overscan);
   blaming_exr(path_, [&] {
+    if (parts_->deep) return read_deep_rows(*parts_->deep, header_.overscan, rows);
     for (int part = 0; part < parts_->file.parts(); ++part) {
       Imf::FrameBuffer buffer;
       for (const auto& [in_file, name] : parts_->names[part]) {

@@ -9,7 +9,8 @@ namespace ferry {
 
 // Reads an EXR file a few rows at a time. The channels of all its parts are one image, so they
 // must share their windows. A channel whose name an earlier part has is named PART.CHANNEL. It
-// throws BadInput, which names the file, for all that an Image cannot hold.
+// reads a deep file as deep_image.h lays that out. It throws BadInput, which names the file, for
+// all that an Image cannot hold.
 class ExrReader {
  public:
   explicit ExrReader(const std::filesystem::path& path);

@@ -103,7 +103,8 @@ struct PathRay {
   uint8_t charged_panes = 0;     // Those of them that each used one of its bounces.
   Role role = Role::kPath;
   Sight lobe = Sight::kDiffuse;  // What scattered it, if the shot hides objects from some lobes.
-  LinkClass unlinked = 0;        // That of the object that it left, among the sets of receivers.
+  Caught caught = Caught::kNo;
+  LinkClass unlinked = 0;  // That of the object that it left, among the sets of receivers.
   PathStates states;
   CountedLights counted_lights;
   // How far behind its origin it last scattered, if `Frame::needs_last_vertex`. Or else
@@ -119,7 +120,7 @@ struct PathRay {
   uint16_t collisions = 0;
   uint16_t crossings = 0;     // The collisions that it went straight through. They are no vertices.
   bool leaves_fibre = false;  // As in RayTraits.
-  bool is_past_cut = false;   // Only in a light cache's training: see shade/cuts.h.
+  bool is_past_cut = false;   // It can no longer end in a light cache: see shade/cuts.h.
   SolidStack solids;          // Those that it is inside.
   WalkState walk;
 
@@ -135,7 +136,11 @@ struct PathRay {
   }
 
   // Whether it is no longer just what `start_path` makes of its key.
-  constexpr bool has_gone_on() const { return bounce > 0 || crossings > 0; }
+  constexpr bool has_gone_on() const {
+    return bounce > 0 || crossings > 0 || caught != Caught::kNo;
+  }
+  // Whether it takes nothing from a holdout that it ends on.
+  bool is_held_out() const { return bounce == 0 && caught == Caught::kNo; }
   Sight sight() const { return bounce == 0 ? Sight::kCamera : lobe; }
   // It both sees for its path and competes with shadow rays, so it forks where the two disagree.
   bool may_fork() const { return role == Role::kPath && counted_lights.are_shared(); }
@@ -199,6 +204,7 @@ struct ShadowRay {
   LightLabel label;
   bool met_sheets = false;  // In the regions that it has searched so far: see panes.h.
   bool leaves_fibre = false;
+  Caught caught = Caught::kNo;
   Step step;
   uint32_t cut_threads = 0;  // By the volumes in those regions: see scene/primitives/bricks.h.
 };

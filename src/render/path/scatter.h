@@ -29,8 +29,10 @@ struct Scatter {
   // One from the landing, and one from a point in the medium on the ray's way.
   boost::container::static_vector<ShadowRay, 2> shadows;
   std::optional<PathRay> next;
-  bool forks = false;   // Nothing else came of it: the ray is cast again, as two.
-  bool is_cut = false;  // It ended in the light cache. Only the fog may have cast rays.
+  bool forks = false;       // Nothing else came of it: the ray is cast again, as two.
+  bool is_caught = false;   // It came from the camera to a shadow catcher: see caught.h.
+  bool is_cut = false;      // It ended in the light cache. Only the fog may have cast rays.
+  bool passes_cut = false;  // It found no cell to end in, and so is traced to its end.
 };
 
 }  // namespace ferry

@@ -40,6 +40,13 @@ Mask is_opaque_and_rough(const TexturedSurfaces& surfaces) {
           of(&SurfaceParameters::roughness) > kLeastMetalRoughness);
 }
 
+// The cache knows only the whole scene. So neither path of a shadow catcher uses it, and their
+// ratio is still exactly one wherever the two meet the same things.
+Mask without_caught(const Frame& frame, const Packet& packet, Mask lanes) {
+  if (!frame.catches_shadows) return lanes;
+  return lanes && gather([&](int lane) { return packet.paths[lane]->caught == Caught::kNo; });
+}
+
 }  // namespace
 
 Mask Cuts::at_surfaces(Mask lanes, const SurfacePoints& point, const TexturedSurfaces& surfaces,
@@ -100,7 +107,7 @@ Mask Cuts::probes(Mask lanes, const SurfacePoints& point, const TexturedSurfaces
 LearnedOdds Cuts::odds_at(Mask lanes, const SurfacePoints& point, Words unlinked) const {
   LearnedOdds learned;
   uint32_t known = 0;
-  for (const int lane : lanes && !packet_.minor) {
+  for (const int lane : without_caught(frame_, packet_, lanes && !packet_.minor)) {
     if (const auto entry = frame_.light_cache->find(cell_of_odds(lane, point, unlinked[lane]))) {
       learned.odds[lane] = entry->odds();
       known |= 1U << lane;
@@ -160,7 +167,8 @@ Cuts::Site Cuts::far_site(float reach, Vec3d position, CacheCell::Kind kind, Vec
 }
 
 Mask Cuts::cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) const {
-  lanes = lanes && gather([&](int lane) { return sites[lane].ranks > 0; });
+  lanes = without_caught(frame_, packet_, lanes) &&
+          gather([&](int lane) { return sites[lane].ranks > 0; });
   const WideRgb weight = packet_.throughput * color * packet_.unscattered;
   if (frame_.shot.is_training) {
     for (const int lane : lanes) {
@@ -175,7 +183,11 @@ Mask Cuts::cut(Mask lanes, const PerLane<Site>& sites, const WideRgb& color) con
   uint32_t ended = 0;
   for (const int lane : lanes) {
     const std::optional<LightCache::Entry> entry = look_up(sites[lane]);
-    if (!entry || !entry->has_light() || is_too_bright(lane, *entry)) continue;
+    if (!entry || !entry->has_light() || is_too_bright(lane, *entry)) {
+      // One fibre or collision more, of hundreds, adds no light that matters.
+      packet_.result(lane).passes_cut = sites[lane].cell.kind() != CacheCell::Kind::kDeep;
+      continue;
+    }
     add_light(lane, in_lane(weight, lane), *entry);
     packet_.result(lane).is_cut = true;
     ended |= 1U << lane;
@@ -190,10 +202,10 @@ std::optional<LightCache::Entry> Cuts::look_up(const Site& site) const {
   return std::nullopt;
 }
 
-// Some thin walls are found by no rule. But whatever leaks through one is far brighter than the
-// light that the training's own paths found from the dark side. So a place gets no more from any
-// cell than a multiple of its true light, and a black room gets nothing. The cell is judged by its
-// neighbours, because to pass over the cells that happen to be bright would darken the place.
+// Some thin walls are found by no rule. But light leaks through one only in a cell that was also
+// trained by paths from the bright side. So a place uses no cell whose paths came from far brighter
+// places, and a black room gets nothing. The cell's own light has no say, because to pass over the
+// cells that happen to be bright would darken the place.
 bool Cuts::is_too_bright(int lane, const LightCache::Entry& entry) const {
   const auto share = [](uint32_t pixel, uint32_t margin, uint32_t pixels) {
     return (static_cast<float>(pixel) - static_cast<float>(margin) + 0.5f) /
@@ -203,9 +215,7 @@ bool Cuts::is_too_bright(int lane, const LightCache::Entry& entry) const {
   const auto [left, top] = shot.overscan_in_use();
   const Pixel pixel = packet_.paths[lane]->key.pixel;
   const Vec2f place{share(pixel.x, left, shot.width), share(pixel.y, top, shot.height)};
-  const LightCache& cache = *frame_.light_cache;
-  const float light = entry.light_beside() < kInfinity ? entry.light_beside() : cache.usual_light();
-  return light > kMostContrast * cache.light_about(place);
+  return entry.surroundings() > kMostContrast * frame_.light_cache->light_about(place);
 }
 
 // The slots only divide the light, and do so exactly. So the beauty has the same bits with any
@@ -215,7 +225,7 @@ void Cuts::add_light(int lane, Rgb weight, const LightCache::Entry& entry) const
   const PathRay& path = *packet_.paths[lane];
   Scatter& scatter = packet_.result(lane);
   Contribution whole{weight * entry.light(), 0, frame_.states_after(path, PathEvent::kDiffuse),
-                     frame_.clamp.mark(path.key.sample, true)};
+                     path.caught, frame_.clamp.mark(path.key.sample, true)};
   if (whole.clamped_sample != 0) whole.color = frame_.clamp.under_limit(whole.color);
   if (cache.slots() == 0) return scatter.add_light(whole);
 

@@ -6,8 +6,9 @@
 
 // A path's *cut* is the vertex at which it ends in the light cache, and takes the light of its cell
 // in place of a shadow ray and a next ray. A path of the training goes on from its first cut, and
-// its pixel gets the cell, the path's weight there, and just the light that it finds beyond. See
-// journal/light-cache.md.
+// its pixel gets the cell, the path's weight there, and just the light that it finds beyond. A path
+// of the frame that finds no cell that it may use is not cut later either: a later cell was trained
+// with more bounces left, and would brighten it. See journal/light-cache.md.
 namespace ferry {
 
 class Cuts {

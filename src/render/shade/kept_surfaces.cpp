@@ -27,7 +27,8 @@ struct Details {
     kSmoothlyCoated = 4,
     kPane = 8,
     kHasExtras = 16,
-    kStrip = 32
+    kStrip = 32,
+    kHasHitDetails = 64,  // They follow this record.
   };
 
   NameKey object = 0;
@@ -45,8 +46,8 @@ struct Extras {
 };
 
 constexpr size_t kWordsInAGroup = 32;
-constexpr size_t kMostBytes =
-    sizeof(Place) + 2 * (sizeof(Details) + sizeof(SurfaceParameters) + sizeof(Extras));
+constexpr size_t kMostBytes = sizeof(Place) + 2 * (sizeof(Details) + sizeof(HitDetails) +
+                                                   sizeof(SurfaceParameters) + sizeof(Extras));
 
 uint32_t word_of(const void* words, size_t index) {
   uint32_t word;
@@ -110,6 +111,14 @@ bool is_thin(const uint8_t* kept) {
   return (details.flags & Details::kThin) != 0;
 }
 
+HitDetails hit_details_in(const uint8_t* kept) {
+  Details details;
+  const uint8_t* next = get_changes(details, kept + sizeof(Place));
+  HitDetails of_hit;
+  if ((details.flags & Details::kHasHitDetails) != 0) get_changes(of_hit, next);
+  return of_hit;
+}
+
 void restore_extras(const PerLane<const uint8_t*>& kept, Mask lanes, TexturedSurfaces& surfaces) {
   PerLane<Extras> extras;
   for (const int lane : lanes) get_changes(extras[lane], kept[lane]);
@@ -134,10 +143,13 @@ void KeptSurfaces::add(const Packet& packet, Mask lanes, const Eight& from, bool
     const std::optional<FirstHit>& first_hit = packet.result(lane).first_hit;
     if (first_hit) details.motion = first_hit->motion;
     if (first_hit || needs_objects) details.object = objects[lane];
+    const bool has_hit_details = first_hit && first_hit->details.material != 0;
+    if (has_hit_details) details.flags |= Details::kHasHitDetails;
 
     uint8_t* const start = &bytes_[size_];
     std::memcpy(start, &places[lane], sizeof(Place));
     uint8_t* end = put_changes(details, start + sizeof(Place));
+    if (has_hit_details) end = put_changes(first_hit->details, end);
     end = put_changes(surfaces.parameters[lane], end);
     if (surfaces.extras && (details.flags & Details::kHasExtras) != 0) {
       Extras extras{(*surfaces.extras)[lane], in_lane(surfaces.tangent, lane)};
@@ -158,6 +170,10 @@ PerLane<Vec2f> KeptSurfaces::restore(const PerLane<const uint8_t*>& kept, Eight&
   for (int lane = 0; lane < kLaneCount; ++lane) {
     std::memcpy(&places[lane], kept[lane], sizeof(Place));
     rest[lane] = get_changes(details[lane], kept[lane] + sizeof(Place));
+    if ((details[lane].flags & Details::kHasHitDetails) != 0) [[unlikely]] {
+      HitDetails passed;
+      rest[lane] = get_changes(passed, rest[lane]);
+    }
     rest[lane] = get_changes(surfaces.parameters[lane], rest[lane]);
   }
   surfaces.solids = {};
@@ -213,9 +229,12 @@ void Shader::relight(Packet& packet, const PerLane<const uint8_t*>& kept) {
   if (const Mask hair = surfaces_.extras ? is_hair(*surfaces_.extras) : false; any(hair))
     packet.make_minor(frame_, hair, VertexKind::kFibre);
   scatter(packet, false, point, {}, eight.objects);
-  if (!frame_.shot.aovs.has_motion()) return;
+  if (!frame_.shot.aovs.has_motion() && !frame_.details.any) return;
   for (const int lane : packet.live) {
-    if (std::optional<FirstHit>& hit = packet.result(lane).first_hit) hit->motion = motions[lane];
+    std::optional<FirstHit>& hit = packet.result(lane).first_hit;
+    if (!hit) continue;
+    hit->motion = motions[lane];
+    if (frame_.details.any) hit->details = hit_details_in(kept[lane]);
   }
 }
 

@@ -41,7 +41,7 @@ struct Landing : RayEnd {
     next.fibres = path->fibres + (kind == VertexKind::kFibre ? 1 : 0);
     next.collisions = path->collisions + (kind == VertexKind::kCollision ? 1 : 0);
     next.crossings = path->crossings;
-    next.is_past_cut = path->is_past_cut;
+    next.is_past_cut = path->is_past_cut || scatter.passes_cut;
     return next;
   }
 

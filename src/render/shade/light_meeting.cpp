@@ -11,8 +11,9 @@ AreaLightHit light_of(const Frame& frame, const PathRay& path, const Hit& hit) {
 
 // As `seen_glow` has it for the object's own glow.
 bool withholds_light(const ObjectRules& rules, NameKey object, const PathRay& path) {
-  return object != 0 && (!rules.sees(path.sight(), object) ||
-                         (path.kind() == RayKind::kSpread && rules.is_only_sampled(object)));
+  return object != 0 &&
+         (!rules.sees(path.sight(), object) || rules.is_left_out(path.caught, object) ||
+          (path.kind() == RayKind::kSpread && rules.is_only_sampled(object)));
 }
 
 // As the path sees it from where it last scattered.

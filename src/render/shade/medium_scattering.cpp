@@ -32,6 +32,11 @@ MediumScattering::MediumScattering(const Frame& frame, const Packet& packet, Mas
   const Media::ViewOfAir& view = frame.media.view_of_air();
   if (!view.is_seen_by_camera) lanes_ = lanes_ && 0 < packet.bounce;
   shown_ = view.is_holdout && !frame.shot.is_training ? lanes_ && 0 < packet.bounce : lanes_;
+  // The fog in front of a shadow catcher is the beauty's.
+  if (frame.catches_shadows) {
+    shown_ = shown_ && (0 < packet.bounce ||
+                        gather([&](int lane) { return packet.paths[lane]->is_held_out(); }));
+  }
 }
 
 Mask MediumScattering::sample_lights(Texturing& texturing) const {

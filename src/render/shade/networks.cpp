@@ -136,6 +136,12 @@ class HitSurroundings final : public Surroundings {
       return store_parameter(target, {value.x, value.y, value.z}, lanes_, result_.parameters,
                              *result_.extras);
     }
+    if (output >= ProgramOutput::kFirstLayer) {
+      WideVec3& kept = result_.layers[target - static_cast<uint16_t>(ProgramOutput::kFirstLayer)];
+      const auto finite = [](Floats x) { return select(abs(x) < kInfinity, x, 0); };
+      kept = select(lanes_, WideVec3{finite(value.x), finite(value.y), finite(value.z)}, kept);
+      return;
+    }
     const WideVec3 normal = normalize_or(value, hits_.surfaces.smooth_normal);
     WideVec3& kept = output == ProgramOutput::kCoatNormal ? result_.coat_normal : result_.normal;
     kept = select(lanes_, normal, kept);
@@ -158,6 +164,16 @@ bool are_equal(std::span<const ProgramStep> a, std::span<const ProgramStep> b) {
          (a.data() == b.data() || std::memcmp(a.data(), b.data(), a.size_bytes()) == 0);
 }
 
+// Leaves out the last steps, which serve only the layers of primvars.
+std::span<const ProgramStep> without_layers(std::span<const ProgramStep> steps) {
+  const auto shapes_the_surface = [](const ProgramStep& step) {
+    return step.operation == Operation::kStore &&
+           static_cast<ProgramOutput>(step.detail) < ProgramOutput::kFirstLayer;
+  };
+  while (!steps.empty() && !shapes_the_surface(steps.back())) steps = steps.first(steps.size() - 1);
+  return steps;
+}
+
 }  // namespace
 
 Mask apply_networks(Mask lanes, const NetworkHits& hits, Texturing& texturing,
@@ -169,10 +185,14 @@ Mask apply_networks(Mask lanes, const NetworkHits& hits, Texturing& texturing,
   PerLane<const RegionNetwork*> networks;
   networks.fill(&kNone);
   PerLane<std::span<const ProgramStep>> programs;
-  for (const int lane : Bits(waiting)) {
+  const bool has_layers = !hits.frame.details.primvars.empty();
+  if (has_layers) result.layers = {};
+  for (const int lane : lanes) {
     const Region& region = *surfaces.hits[lane].region;
     networks[lane] = &region.networks[surfaces.materials[lane]->network - 1];
     programs[lane] = networks[lane]->program.among(region.program_steps);
+    if (!has_layers || hits.packet.bounce[lane] != 0)
+      programs[lane] = without_layers(programs[lane]);
   }
   const NetworkInputs inputs(hits, networks);
   result.coat_normal = surfaces.smooth_normal;

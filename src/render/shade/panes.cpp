@@ -8,6 +8,7 @@ PathRay retrace(const ShadowRay& shadow) {
           .bounce = 1,
           .throughput = Throughput(shadow.light),
           .role = PathRay::Role::kRetrace,
+          .caught = shadow.caught,
           .states = shadow.states,
           .retrace = {shadow.distance, shadow.label},
           .leaves_fibre = shadow.leaves_fibre};
@@ -17,7 +18,7 @@ Contribution light_of_retraced(const Frame& frame, const PathRay& path) {
   const WideRgb light =
       Throughput::values([&](int) -> const Throughput& { return path.throughput; });
   const LightLabel& label = path.retrace.label;
-  return {in_lane(light, 0), label.group, path.states,
+  return {in_lane(light, 0), label.group, path.states, path.caught,
           frame.clamp.mark(path.key.sample, label.is_indirect)};
 }
 

@@ -3,6 +3,7 @@
 #include "base/system/activity.h"
 #include "render/shade/collisions.h"
 #include "render/shade/cuts.h"
+#include "render/shade/hit_details.h"
 #include "render/shade/motion_vectors.h"
 #include "render/shade/nested_glass.h"
 #include "render/shade/networks.h"
@@ -57,13 +58,32 @@ void find_strips(Mask lanes, const Surfaces& surfaces, TexturedSurfaces& texture
 
 // A camera ray that ends on a holdout gives its pixel nothing, not even alpha or a medium's glow.
 // A training holds nothing out, so that passes which matte each other have one light cache.
-// Returns whether any lane is left.
-bool drop_held_out(const Frame& frame, const PerLane<NameKey>& objects, Packet& packet) {
+// Returns whether any lane is left. Only the lanes that have `stopped` can be caught.
+bool drop_held_out(const Frame& frame, const PerLane<NameKey>& objects, Packet& packet,
+                   Mask stopped = true) {
   const ObjectRules& rules = frame.objects;
   if (!rules.has_holdouts() || frame.shot.is_training) return any(packet.live);
-  const Mask held = gather([&](int lane) { return rules.is_holdout(objects[lane]); });
-  packet.live = packet.live && !(held && packet.bounce == 0);
+  const Mask held = gather([&](int lane) {
+    return packet.paths[lane]->is_held_out() && rules.is_holdout(objects[lane]);
+  });
+  if (frame.catches_shadows) {
+    for (const int lane : packet.live&& held&& stopped)
+      packet.result(lane).is_caught = rules.catches_shadows(objects[lane]);
+  }
+  packet.live = packet.live && !held;
   return any(packet.live);
+}
+
+// All that comes of a caught path is for the same sums as that path, and none of it for the beauty.
+void hand_down_catch(Landing& landing) {
+  const Caught caught = landing.path->caught;
+  if (caught == Caught::kNo) return;
+  Scatter& scatter = landing.scatter;
+  scatter.first_hit.reset();
+  scatter.light.caught = caught;
+  for (Contribution& light : scatter.more_light) light.caught = caught;
+  for (ShadowRay& shadow : scatter.shadows) shadow.caught = caught;
+  if (scatter.next) scatter.next->caught = caught;
 }
 
 // Light sampling reads a sheet's textures at their finest, so a ray that competes with it must too.
@@ -87,9 +107,9 @@ Interval visible_span(const Frame& frame, const PathRay& path) {
 }
 
 // Of what a ray from the camera has hit.
-float depth_of(const Frame& frame, const PathRay& path, float distance) {
+float depth_of(const Frame& frame, const PathRay& path, float distance, bool is_planar) {
   const float along_ray = visible_span(frame, path).near + (path.behind + distance);
-  if (!frame.shot.planar_depth) return along_ray;
+  if (!is_planar) return along_ray;
   return to_float(along_ray *
                   frame.camera.cosine_to_view(path.ray.direction, frame.time_for_camera(path.key)));
 }
@@ -166,6 +186,7 @@ void Shader::land(std::span<const RayEnd> ends, std::span<const uint32_t> places
       batch[i] = &landings_.emplace_back(ends[some[i]], some[i]);
     shade_batch({batch.data(), some.size()});
     if (frame_.shot.is_training) std::ranges::for_each(landings_, drop_light_before_cut);
+    if (frame_.catches_shadows) std::ranges::for_each(landings_, hand_down_catch);
     take({landings_.data(), landings_.size()});
   });
 }
@@ -238,6 +259,7 @@ void Shader::shade_shot_lights(Packet& packet) {
            gather(points, &SurfacePoint::clearance)},
           side_by_side(emissions), objects);
   if (frame_.shot.aovs.has_motion()) add_motion_vectors_of_lights(frame_, packet);
+  if (frame_.details.any) add_hit_details_of_lights(packet);
 }
 
 // Fills in `primitives_`. The spare lanes of the last packet repeat its first.
@@ -334,8 +356,11 @@ void Shader::shade_primitives(SurfaceHits& hits) {
   scatter(packet, lacking || meeting_.lacking(), point, side_by_side(emissions), surfaces.objects,
           &surfaces);
   if (frame_.shot.aovs.has_motion()) add_motion_vectors(frame_, packet, primitives);
+  if (frame_.details.any) add_hit_details(frame_, packet, primitives, &surfaces_);
   if (kept_ == nullptr) return;
-  const Mask cut = gather([&](int lane) { return packet.result(lane).is_cut; });
+  // What follows these depends on the light cache.
+  const Mask cut = gather(
+      [&](int lane) { return packet.result(lane).is_cut || packet.result(lane).passes_cut; });
   kept_->add(packet, packet.live && !glowing && !meeting_.met() && !cut,
              {point, surfaces_, surfaces.objects},
              frame_.objects.has_light_links() || frame_.has_unshaded_lights);
@@ -346,7 +371,7 @@ void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& brick
   fork(frame_.objects, collisions.objects, packet);
   const Mask stopped = packet.live && !collisions.go_on();
   const Mask met = packet.live;
-  drop_held_out(frame_, collisions.objects, packet);
+  drop_held_out(frame_, collisions.objects, packet, stopped);
   for (const int lane : stopped && !packet.live) packet.result(lane).next.reset();
 
   // No light sampling finds a glow, so it is the path's alone, and none of its fork's.
@@ -368,6 +393,7 @@ void Shader::shade_collisions(Packet& packet, const PerLane<HitPrimitive>& brick
                   -in_lane(packet.ray.direction, lane), collisions.objects[lane]);
   }
   if (frame_.shot.aovs.has_motion()) add_motion_vectors(frame_, packet, bricks);
+  if (frame_.details.any) add_hit_details(frame_, packet, bricks, nullptr);
   const Mask shown = packet.live;
   if (frame_.cells) {
     const Cuts cuts(frame_, packet);
@@ -410,7 +436,7 @@ void Shader::add_emission(const Packet& packet, int lane, Rgb light,
   const PathRay& path = *landing.path;
   const auto add = [&](float factor, PathStates states) {
     if (!traits.is_of_the_shot) states.end_in_glow();
-    landing.scatter.add_light({light * factor, traits.group, states,
+    landing.scatter.add_light({light * factor, traits.group, states, path.caught,
                                frame_.clamp.mark(path.key.sample, path.scatterings() >= 2)});
   };
   add(traits.factor_along(path.kind()), path.states);
@@ -425,9 +451,12 @@ void Shader::add_first_hit(Landing& landing, Vec3d in_scene, Rgb albedo, Vec3f n
   if (frame_.shot.is_training) return;
   const Vec3d position =
       frame_.scene->origin() + (frame_.has_fine_rays ? in_scene : to_double(to_float(in_scene)));
-  landing.scatter.first_hit = {albedo, normal,
-                               depth_of(frame_, *landing.path, landing.hit.distance), id_of(object),
+  const auto depth = [&](bool is_planar) {
+    return depth_of(frame_, *landing.path, landing.hit.distance, is_planar);
+  };
+  landing.scatter.first_hit = {albedo, normal, depth(frame_.shot.planar_depth), id_of(object),
                                to_float(position)};
+  if (frame_.shot.aovs.deep) landing.scatter.first_hit->view_depth = depth(true);
 }
 
 void Shader::scatter(const Packet& packet, Mask lacking, const SurfacePoints& point,

@@ -78,6 +78,10 @@ void Shader::meet_boundaries(Packet& packet, const PerLane<HitPrimitive>& primit
                 !is_hair(*surfaces_.extras) && where([&](const WalkState& walk, NameKey object) {
                   return !walk.is(WalkState::kAlone) && !frame_.objects.is_hidden(object);
                 }));
+    bounds =
+        bounds && gather([&](int lane) {
+          return !frame_.objects.is_left_out(packet.paths[lane]->caught, surfaces.objects[lane]);
+        });
   }
   const Mask inside_out =
       where([](const WalkState& walk, NameKey) { return walk.is(WalkState::kInsideOut); });

@@ -18,7 +18,7 @@ struct LaneTexturing {
 
 // What a shadow ray brings if nothing is in its way.
 inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
-  return {shadow.light, shadow.label.group, shadow.states,
+  return {shadow.light, shadow.label.group, shadow.states, shadow.caught,
           frame.clamp.mark(shadow.key.sample, shadow.label.is_indirect)};
 }
 
@@ -48,7 +48,8 @@ inline Contribution light_of(const Frame& frame, const ShadowRay& shadow) {
     shadow.light *= unabsorbed * unscattered;
   }
 
-  const bool is_lit = !is_black(shadow.light);
+  const bool is_lit = !is_black(shadow.light) &&
+                      !frame.objects.is_left_out(landing.path->caught, light.origin.object);
   if (is_lit && !traits.casts_shadows) landing.scatter.add_light(light_of(frame, shadow));
   if (!is_lit || !traits.casts_shadows) landing.scatter.shadows.pop_back();
   return has_page;

@@ -50,6 +50,8 @@ struct TexturedSurfaces {
   std::optional<PerLane<SurfaceExtras>> extras;  // Nothing stands for the defaults.
   WideVec3 tangent;                              // Only with `extras`: see `find_tangents`.
   WideVec3 round_normal;                         // Only for hair: see `find_fibres`.
+  // Only where a camera's ray lands on a network, in a shot that has layers of primvars.
+  std::array<WideVec3, kMostPrimvarLayers> layers;
 };
 
 // Makes the lookups of several packets together, and remembers them for any hit that lacks a page.

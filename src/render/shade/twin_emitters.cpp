@@ -153,7 +153,8 @@ std::vector<TwinEmitter> twin_emitters(const Frame& frame, const PathRay& path, 
         const AnchoredPlace near(place, anchor);
         if ((hit.is_primitive() && row.id == hit.id) || !lies_in(row, near, path, hit.distance))
           return;
-        if (path.bounce == 0 && frame.objects.is_holdout(row.object)) return;
+        if (path.is_held_out() && frame.objects.is_holdout(row.object)) return;
+        if (frame.objects.is_left_out(path.caught, row.object)) return;
         // A ray that goes on through the surface would meet this row a second time. One that light
         // sampling has no share in can leave the row until then.
         const float clearance = place.transmits ? clearance_past(row, near.point, path) : 0;

@@ -458,6 +458,7 @@ void Vertices::cross_pane(int lane, Throughput throughput, bool is_charged) cons
   const Ray ray = in_lane(spawn(packet_.ray.direction), lane);
   PathRay& next = packet_.result(lane).next.emplace(beyond_pane(frame_, path, ray, throughput));
   if (is_charged) ++next.charged_panes;
+  if (packet_.result(lane).passes_cut) next.is_past_cut = true;
   if (changes_solids(lane, -1)) cross_solid(lane, next.solids);
   const bool is_unseen =
       packet_.landings[lane]->hit.kind == Hit::Kind::kClearLight || solids_.outranked[lane];

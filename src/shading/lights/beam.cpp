@@ -85,9 +85,9 @@ Beam::Beam(const SpotLight& light, const Gobo* gobo, const IesProfile* profile, 
   auto doors = light.doors.are_open()
                    ? nullptr
                    : std::make_unique<const BarnDoors>(light.doors, light.direction, top_of_doors);
-  shape_ = std::make_unique<const Shape>(Shape{to_float(Aim(light.direction, light.up).up),
-                                               light.focus, light.focus_tint, light.ies_normalized,
-                                               gobo, profile, std::move(doors)});
+  shape_ = std::make_unique<const Shape>(
+      Shape{to_float(Aim(light.direction, light.up).up), light.focus, light.focus_tint,
+            light.ies_normalized, light.stretches_gobo, gobo, profile, std::move(doors)});
 }
 
 Beam::Beam(const AreaLight& light, const IesProfile* profile)
@@ -107,11 +107,14 @@ float Beam::cone_falloff(Vec3f outward) const {
 Rgb Beam::shaping(Vec3f outward) const {
   Rgb factor = Rgb::gray(1);
   if (!has_shaping()) return factor;
-  const auto& [up, focus, focus_tint, is_normalized, gobo, profile, doors] = *shape_;
+  const auto& [up, focus, focus_tint, is_normalized, stretches_gobo, gobo, profile, doors] =
+      *shape_;
   const Vec3f local{dot(outward, cross(axis_, up)), dot(outward, up), dot(outward, axis_)};
   if (gobo != nullptr) {
     const float outer_tangent = std::sqrt(outer_ * (2 - outer_)) / (1 - outer_);
-    factor = gobo->color(Vec2f{local.x, local.y} * (1 / (local.z * outer_tangent)));
+    const Vec2f stretch = stretches_gobo ? gobo->size() * 0.5f : Vec2f{1, 1};
+    factor = gobo->color(Vec2f{local.x * stretch.x, local.y * stretch.y} *
+                         (1 / (local.z * outer_tangent)));
   }
   if (focus > 0) {
     const double cosine = std::abs(1.0 - versine_between(axis_, outward));
@@ -125,7 +128,8 @@ Rgb Beam::shaping(Vec3f outward) const {
 
 double Beam::mean_shaping() const {
   if (!has_shaping()) return 1;
-  const auto& [up, focus, focus_tint, is_normalized, gobo, profile, doors] = *shape_;
+  const auto& [up, focus, focus_tint, is_normalized, stretches_gobo, gobo, profile, doors] =
+      *shape_;
   const double mean =
       (gobo != nullptr ? gobo->mean() : 1) * (profile != nullptr ? profile->mean() : 1);
   if (focus == 0) return mean;

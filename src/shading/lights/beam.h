@@ -65,6 +65,7 @@ class Beam {
     float focus;
     Rgb focus_tint;
     bool is_normalized;
+    bool stretches_gobo;
     const Gobo* gobo;
     const IesProfile* profile;
     std::unique_ptr<const BarnDoors> doors;

@@ -98,6 +98,7 @@ LightTraits LightControls::traits(const Light& light) const {
           area == nullptr || area->opaque,
           false,
           true,
+          light.visible_in_mirrors,
           light.diffuse * opacity,
           light.specular * opacity,
           filters_->of(light)};

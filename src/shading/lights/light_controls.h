@@ -29,6 +29,7 @@ struct LightTraits {
   bool opaque : 1 = true;
   bool is_only_mirrored : 1 = false;  // It is the ball of a lamp, and that lamp is sampled for it.
   bool is_of_the_shot : 1 = false;    // If not, it is a surface or a volume that glows.
+  bool visible_in_mirrors : 1 = true;
   float diffuse = 1;
   float specular = 1;
   LightFilter filter = 0;
@@ -43,18 +44,19 @@ struct LightTraits {
   }
 
   bool blocks_light() const { return casts_shadows && opaque; }
+  bool shows_in_mirrors() const { return visible_in_reflections && visible_in_mirrors; }
 
   // A spread ray is stopped by every object and may come from any lobe, so it cannot honour these
   // controls. Such a light is left to light sampling alone, and is dark to spread rays.
   bool is_only_sampled() const {
-    return !casts_shadows || !visible_in_reflections || blockers != 0 || is_only_mirrored;
+    return !casts_shadows || !shows_in_mirrors() || blockers != 0 || is_only_mirrored;
   }
 
   // `unlinked` has the sets of receivers that lack the object which the ray left.
   bool shines_along(RayKind ray, LinkMask unlinked) const {
     if (ray == RayKind::kCamera) return visible_to_camera;
     if (unlinked.has(receivers)) return false;
-    return ray == RayKind::kSpecular ? visible_in_reflections : !is_only_sampled();
+    return ray == RayKind::kSpecular ? shows_in_mirrors() : !is_only_sampled();
   }
 
   // Whether a ray lands on the light's shape. A spread ray must agree with shadow rays, which are

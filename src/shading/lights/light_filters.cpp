@@ -46,6 +46,8 @@ LightFilters::Placed::Placed(const LightBlocker& blocker) : stated(blocker) {
 double LightFilters::Placed::cover(Vec3d point, Vec3d direction, double distance) const {
   // A card that lies right on its light must count as in front of it.
   constexpr double kJustBeyond = 1 + 0x1p-10;
+  if (stated.shape == LightBlocker::Shape::kRange)
+    return 1 - soft_edge(distance - stated.radius, stated.edge);
   const Vec3d start = to_local * (point - stated.center);
   if (stated.shape == LightBlocker::Shape::kBox) return depth_at(start);
   const Vec3d along = to_local * direction;

@@ -13,6 +13,8 @@
 namespace ferry {
 
 inline constexpr uint32_t kMostPrimvarChannels = 16;
+// So many primvars can be layers of an image. A material's program stores each as an output.
+inline constexpr uint32_t kMostPrimvarLayers = 4;
 
 // A table of instances has their numbers (geometry/instance_number.h) in rows of this length.
 inline constexpr uint32_t kInstancesInRow = 512;

@@ -7,6 +7,8 @@
 #include <string_view>
 #include <vector>
 
+#include "shading/network/primvar_layout.h"
+
 // A shading network, compiled to a list of steps with no branch and no loop. Each step reads some
 // of the numbers that earlier steps gave, and appends its own. See docs/networks.md.
 namespace ferry {
@@ -76,7 +78,14 @@ enum class ProgramInput : uint16_t {
   kCount,
 };
 
-enum class ProgramOutput : uint16_t { kNormal = 0x8000, kBaseNormal, kCoatNormal, kEnd };
+enum class ProgramOutput : uint16_t {
+  kNormal = 0x8000,
+  kBaseNormal,
+  kCoatNormal,
+  // The primvars that the scene has as layers (scene/baked_layers.h). A program stores these last.
+  kFirstLayer,
+  kEnd = kFirstLayer + kMostPrimvarLayers,
+};
 
 struct ProgramStep {
   static constexpr size_t kMostOperands = 6;

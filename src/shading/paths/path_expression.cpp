@@ -55,6 +55,16 @@ std::optional<Symbols> look_up(const auto& table, auto key) {
   return std::nullopt;
 }
 
+// RenderMan and Karma put words such as `shadow;` before an expression.
+void refuse_prefix(std::string_view text) {
+  const size_t end = text.find_first_of(";'");
+  if (end == std::string_view::npos || text[end] != ';') return;
+  throw BadInput(
+      "the prefix \"{:.40};\" is not supported, nor is any other; for shadows, make an object a "
+      "\"shadow_catcher\"",
+      text.substr(0, end));
+}
+
 }  // namespace
 
 class PathExpression::Parser {
@@ -234,6 +244,7 @@ class PathExpression::Parser {
 
 PathExpression::PathExpression(std::string_view text, std::vector<std::string>& labels) {
   if (text.size() > kLongest) throw BadInput("it is longer than {} characters", kLongest);
+  refuse_prefix(text);
   try {
     read(text, labels, Bar::kTight);
   } catch (const BadInput&) {

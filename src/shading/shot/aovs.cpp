@@ -8,6 +8,7 @@
 #include "base/error.h"
 #include "shading/lights/light_groups.h"
 #include "shading/paths/path_automaton.h"
+#include "shading/shot/primvar_layers.h"
 
 namespace ferry {
 namespace {
@@ -54,8 +55,6 @@ struct PathItem {
   bool is_for_each_group;
 };
 
-constexpr std::string_view kClosestPrefix = "closest_";
-
 bool has_flag(const Aovs& aovs, std::string_view name) {
   const auto flag = std::ranges::find(kAovFlags, name, &AovFlag::name);
   return flag != std::end(kAovFlags) && aovs.*flag->is_on;
@@ -64,6 +63,9 @@ bool has_flag(const Aovs& aovs, std::string_view name) {
 // Whether the image has another layer of that name, or a viewer would take it for one.
 bool is_taken(std::string_view name, const Aovs& aovs, std::span<const std::string> groups) {
   const auto flag = std::ranges::find(kAovFlags, name, &AovFlag::name);
+  // Stored shots may have given these names to expressions.
+  if (name == kCatcherLayer || name == "deep" || name.starts_with("cryptomatte_"))
+    return has_flag(aovs, name);
   if (flag != std::end(kAovFlags) && !name.starts_with(kClosestPrefix))
     return aovs.*flag->is_on || !expression_named(name);
   if (name.ends_with(kMeanSuffix)) {
@@ -91,6 +93,15 @@ void Aovs::add(std::string_view item) {
     this->*flag->is_on = true;
     return;
   }
+  if (is_primvar_layer(item)) {
+    if (std::ranges::count(primvars, item) > 0) return;
+    if (primvars.size() == kMostPrimvarLayers) {
+      throw BadInput("with \"{}\", there are more than {} layers of primvars", item,
+                     kMostPrimvarLayers);
+    }
+    primvars.emplace_back(item);
+    return;
+  }
   const PathItem path(item);
   if (!path.expression) {
     throw BadInput("\"{:.40}\" is not one of {}", item, fmt::join(aov_names(), ", "));
@@ -115,6 +126,7 @@ std::vector<std::string_view> Aovs::items() const {
     if (this->*is_on) items.push_back(name);
   }
   items.insert(items.end(), paths.begin(), paths.end());
+  items.insert(items.end(), primvars.begin(), primvars.end());
   return items;
 }
 
@@ -124,6 +136,7 @@ std::vector<std::string_view> aov_names() {
   for (const auto& [name, expression] : kNamedExpressions) {
     if (std::ranges::count(names, name) == 0) names.push_back(name);
   }
+  names.insert(names.end(), {"uv", "rest", "closest_uv", "closest_rest"});
   return names;
 }
 
@@ -133,8 +146,15 @@ std::vector<PathLayer> path_layers_of(const Aovs& aovs, std::span<const std::str
     if (aovs.has_passes()) layers.push_back({pass, std::string(*expression_named(pass))});
   }
   const size_t passes = layers.size();
+  const std::vector<PrimvarLayer> primvars = primvar_layers_of(aovs);
+  for (const PrimvarLayer& layer : primvars) {
+    if (is_taken(layer.name, aovs, groups) ||
+        std::ranges::count(primvars, layer.name, &PrimvarLayer::name) > 1)
+      throw BadInput("the name \"{}\" is another layer's", layer.name);
+  }
   const auto add = [&](PathLayer layer) {
     if (is_taken(layer.name, aovs, groups) ||
+        std::ranges::count(primvars, layer.name, &PrimvarLayer::name) > 0 ||
         std::ranges::count(std::span(layers).subspan(passes), layer.name, &PathLayer::name) > 0)
       throw BadInput("the name \"{}\" is another layer's", layer.name);
     if (layers.size() == PathAutomaton::kMostLayers) {

@@ -22,6 +22,10 @@ struct Aovs {
   // Turn them on for a frame that will be composited. See journal/layers.md.
   bool light_groups = false;
   bool cryptomatte = false;
+  // More Cryptomattes, each of which costs as much again. See journal/matte-and-primvar-layers.md.
+  bool cryptomatte_material = false;
+  bool cryptomatte_asset = false;
+  bool cryptomatte_instance = false;
   bool position = false;
   // The three passes add up to the beauty exactly, so that each can be graded alone. They are off
   // because they cost sums, and eight bytes a ray on the wire. Turn them on for a frame that will
@@ -39,9 +43,18 @@ struct Aovs {
   bool closest_depth = false;
   bool closest_position = false;
   bool closest_motion = false;
+  // The factor on a plate. It is off because a sample that meets a catcher then takes two paths.
+  // Laying a shot that has a catcher turns it on. See journal/shadow-catcher.md.
+  bool shadow_catcher = false;
+  // A deep image lets a compositor put things inside smoke and fur with no new render. It is off
+  // because it is a second file, and a pixel then keeps up to 32 depths. See
+  // journal/deep-images.md.
+  bool deep = false;
   // Light path expressions, as they were written: "direct", "direct_*" or "NAME=EXPRESSION". Each
   // layer costs three sums. See journal/light-paths.md.
   std::vector<std::string> paths;
+  // As they were written: "uv", "closest_rest" or "NAME=primvar:dirt" (primvar_layers.h).
+  std::vector<std::string> primvars;
 
   bool has_motion() const { return motion || closest_motion; }
   bool has_passes() const { return diffuse || specular || emission; }
@@ -52,6 +65,8 @@ struct Aovs {
   void add(std::string_view item);
   std::vector<std::string_view> items() const;
 };
+
+inline constexpr std::string_view kCatcherLayer = "shadow_catcher";
 
 struct AovFlag {
   std::string_view name;
@@ -67,18 +82,24 @@ inline constexpr AovFlag kAovFlags[] = {
     {"emission", &Aovs::emission},
     {"light_groups", &Aovs::light_groups},
     {"cryptomatte", &Aovs::cryptomatte},
+    {"cryptomatte_material", &Aovs::cryptomatte_material},
+    {"cryptomatte_asset", &Aovs::cryptomatte_asset},
+    {"cryptomatte_instance", &Aovs::cryptomatte_instance},
     {"motion", &Aovs::motion},
+    {kCatcherLayer, &Aovs::shadow_catcher},
     {"closest_normal", &Aovs::closest_normal},
     {"closest_depth", &Aovs::closest_depth},
     {"closest_position", &Aovs::closest_position},
     {"closest_motion", &Aovs::closest_motion},
+    {"deep", &Aovs::deep},
 };
 
+inline constexpr std::string_view kClosestPrefix = "closest_";
 // `closest_depth` gives the layer `depth`. If the shot asks for the mean as well, that layer's name
 // has this ending.
 inline constexpr std::string_view kMeanSuffix = "_mean";
 
-// Those of the flags, and then those of the expressions that Ferry has a name for.
+// Those of the flags, and then those of the expressions and primvars that Ferry has a name for.
 std::vector<std::string_view> aov_names();
 
 // The layers whose light is summed by expression, for a shot with these groups of lights. If it has

@@ -12,7 +12,7 @@ inline Names names_of(EnvironmentLight::Mapping) {
 }
 
 inline Names names_of(LightBlocker::Shape) {
-  static constexpr std::string_view kNames[] = {"box", "card", "window"};
+  static constexpr std::string_view kNames[] = {"box", "card", "window", "range"};
   return kNames;
 }
 
@@ -60,6 +60,7 @@ void describe(Is<SpotLight> auto& light, auto& field) {
   field("ies", light.ies, {});
   field("ies_normalized", light.ies_normalized, {});
   field("gobo", light.gobo, {});
+  unless_usual(field, "stretches_gobo", light.stretches_gobo, false);
   field("up", light.up, {});
 }
 
@@ -133,7 +134,8 @@ void describe(Is<LightKey> auto& key, auto& field) {
 
 void describe(Is<LightBlocker> auto& blocker, auto& field) {
   field("shape", blocker.shape, {});
-  field("center", blocker.center, required());
+  field("center", blocker.center,
+        blocker.shape == LightBlocker::Shape::kRange ? Rule{} : required());
   field("size", blocker.size, {0});
   unless_usual(field, "radius", blocker.radius, 0, {0});
   unless_usual(field, "edge", blocker.edge, 0, {0});
@@ -157,6 +159,7 @@ void describe(Is<Light> auto& light, auto& field) {
   unless_usual(field, "visible_to_camera", light.visible_to_camera, true);
   unless_usual(field, "casts_shadows", light.casts_shadows, true);
   unless_usual(field, "visible_in_reflections", light.visible_in_reflections, true);
+  unless_usual(field, "visible_in_mirrors", light.visible_in_mirrors, true);
   field("illuminates", light.illuminates, {});
   field("shadowed_by", light.shadowed_by, {});
   unless_usual(field, "motion", light.motion, {});
@@ -188,6 +191,7 @@ void describe(Is<ObjectSetting> auto& object, auto& field) {
   field("visible", object.visible, {});
   field("visible_to_camera", object.visible_to_camera, {});
   field("holdout", object.holdout, {});
+  field("shadow_catcher", object.shadow_catcher, {});
   field("casts_shadows", object.casts_shadows, {});
   field("visible_in_diffuse", object.visible_in_diffuse, {});
   field("visible_in_translucency", object.visible_in_translucency, {});

@@ -46,6 +46,7 @@ struct SpotLight {
   Rgb focus_tint;               // with this.
   DoorSettings doors;
   bool keeps_radiance = false;  // If so, its intensity follows its ball's area as that grows.
+  bool stretches_gobo = false;  // If so, both of the gobo's sides span the cone.
 
   // Whether its `up` has any effect.
   bool has_a_top() const { return !ies.empty() || !gobo.empty() || !doors.are_open(); }
@@ -170,9 +171,10 @@ inline constexpr size_t kMaxLightKeys = 64;
 
 // It dims one light, and is otherwise not there.
 struct LightBlocker {
-  // A box dims what is in it. The others lie in their own x and y: a card dims the rays that go
-  // through it, and a window those that cross its plane beside it.
-  enum class Shape { kBox, kCard, kWindow };
+  // A box dims what is in it. The next two lie in their own x and y: a card dims the rays that go
+  // through it, and a window those that cross its plane beside it. A range has no place and no
+  // size: it dims the light that has come no farther than its radius.
+  enum class Shape { kBox, kCard, kWindow, kRange };
 
   Shape shape = Shape::kBox;
   Vec3d center;
@@ -210,6 +212,8 @@ struct Light {
   // Tells it from others of its name, at every frame. It is empty if its name does that.
   std::string id;
   std::vector<std::array<double, 2>> dark;  // The parts of the shutter in which it gives no light.
+  // If not, no ray meets it after the camera's, so it is in no mirror and behind no smooth glass.
+  bool visible_in_mirrors = true;
 };
 
 // A light that only other frames have. A shot may name it, and its group has its layers.
@@ -263,6 +267,7 @@ struct ObjectSetting {
   std::optional<bool> visible;
   std::optional<bool> visible_to_camera;
   std::optional<bool> holdout;
+  std::optional<bool> shadow_catcher;
   // These do not apply to the shot's own lights, which have keys of their own.
   std::optional<bool> casts_shadows;
   std::optional<bool> visible_in_diffuse;
@@ -270,6 +275,8 @@ struct ObjectSetting {
   std::optional<bool> visible_in_reflections;
   std::optional<bool> visible_in_refractions;
   std::optional<bool> visible_in_media;
+
+  bool makes_catchers() const { return shadow_catcher.value_or(false); }
 };
 inline constexpr size_t kMaxObjectSettings = 1 << 18;
 

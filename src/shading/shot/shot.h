@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <vector>
@@ -23,6 +24,7 @@ using Overscan = std::array<uint32_t, 2>;
 inline constexpr uint32_t kMaxResolution = 32768;
 inline constexpr uint32_t kMaxOverscan = 4096;
 inline constexpr uint32_t kMaxBounces = 255;
+inline constexpr uint32_t kMaxBouncesWithCatchers = 128;  // A sample has credit for three paths.
 inline constexpr uint32_t kMaxHairBounces = 1024;
 inline constexpr uint32_t kMaxVolumeBounces = 4096;
 inline constexpr uint32_t kUsualHairBounces = 32;
@@ -113,6 +115,10 @@ struct Shot {
 
   // Of a scene's own shot: whether the scene's motion serves only the vectors of a sharp frame.
   bool only_drifts() const { return source_shutter > 0 && shutter_range[1] == 0; }
+  // Whether some camera rays may be cast again, for the layer `shadow_catcher`.
+  bool catches_shadows() const {
+    return aovs.shadow_catcher && std::ranges::any_of(objects, &ObjectSetting::makes_catchers);
+  }
   Overscan overscan_in_use() const { return crop ? Overscan{} : overscan; }
   // The pixels to render. Inside Ferry they are counted from the top left of the overscan in use.
   PixelRect window() const {

@@ -6,6 +6,7 @@
 #include "shading/lights/link_sets.h"
 #include "shading/paths/path_automaton.h"
 #include "shading/shot/light_cache_shot.h"
+#include "shading/shot/primvar_layers.h"
 #include "shading/shot/shot_fields.h"
 #include "shading/shot/shot_json.h"
 #include "shading/shot/shot_reader.h"
@@ -202,14 +203,16 @@ void check_links(const LinkSets& sets, std::string_view key, const Place& place)
 // The lossy coder takes any channel named R, G, B or Y for a colour.
 void check_form_of_exr(const Shot& shot, std::span<const PathLayer> layers, const Place& place) {
   if (shot.exr.parts) {
-    if (std::ranges::count(layers, "rgba", &PathLayer::name) > 0)
+    if (std::ranges::count(layers, "rgba", &PathLayer::name) > 0 ||
+        std::ranges::count(primvar_layers_of(shot.aovs), "rgba", &PrimvarLayer::name) > 0)
       place.fail("the beauty's part is named \"rgba\", so no layer may be");
     return;
   }
   for (const std::string_view item : shot.aovs.items()) {
     const bool is_data = item.starts_with("cryptomatte") || item.ends_with("normal") ||
                          item.ends_with("position") || item.ends_with("motion");
-    if (!shot.exr.is_lossy() || !is_data || item.find('=') != item.npos) continue;
+    if (!shot.exr.is_lossy()) continue;
+    if ((!is_data || item.find('=') != item.npos) && !is_primvar_layer(item)) continue;
     place.fail(
         "that compression would spoil the layer {}; ask for parts too, so that only colours "
         "lose anything",
@@ -321,6 +324,10 @@ void check_layers(const Shot& shot, const std::string& source) {
     (place / "lights").fail("there may be at most {} groups beside the default", most - 1);
   (place / "aovs").blame([&] { return PathAutomaton(path_layers_of(shot.aovs, groups.names())); });
   (place / "aovs").blame([&] { check_layers_for_light_cache(shot); });
+  if (shot.bounces > kMaxBouncesWithCatchers && shot.catches_shadows()) {
+    (place / "bounces")
+        .fail("may be at most {} with the layer {}", kMaxBouncesWithCatchers, kCatcherLayer);
+  }
   check_form_of_exr(shot, path_layers_of(shot.aovs, groups.names()), place / "exr");
 }
 

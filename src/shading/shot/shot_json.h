@@ -51,8 +51,10 @@ Shot parse_recorded_shot(std::string_view json, const std::string& source);
 std::string shot_to_json(const Shot& shot);
 // Also says that there is no fog or no motion, so that a scene's own does not show through.
 std::string shot_to_file_text(const Shot& shot);
-// Leaves out some of the shot's own keys.
-std::string shot_to_json_without(const Shot& shot, std::span<const std::string_view> keys);
+// Leaves out some of the record's own keys. It is a shot, a light, or a setting of emitters or
+// groups.
+template <typename Record>
+std::string to_json_without(const Record& record, std::span<const std::string_view> keys);
 std::string camera_to_json(const CameraSettings& camera);
 std::string light_to_json(const Light& light);
 

@@ -57,6 +57,14 @@ class Writer {
     });
   }
 
+  void write(const GroupSetting& group) {
+    write_object([&] { shot_fields::describe(group, *this); });
+  }
+
+  void write(const EmitterSetting& emitter) {
+    write_object([&] { shot_fields::describe(emitter, *this); });
+  }
+
  private:
   template <typename... Args>
   void print(fmt::format_string<Args...> format, Args&&... args) {
@@ -105,14 +113,6 @@ class Writer {
 
   void write(const IdleLight& light) {
     write_object([&] { shot_fields::describe(light, *this); });
-  }
-
-  void write(const GroupSetting& group) {
-    write_object([&] { shot_fields::describe(group, *this); });
-  }
-
-  void write(const EmitterSetting& emitter) {
-    write_object([&] { shot_fields::describe(emitter, *this); });
   }
 
   void write(const ObjectSetting& object) {
@@ -196,10 +196,16 @@ std::string to_json(const auto& record, Writer writer = Writer()) {
 
 std::string shot_to_json(const Shot& shot) { return to_json(shot); }
 std::string shot_to_file_text(const Shot& shot) { return to_json(shot, Writer(true)); }
-std::string shot_to_json_without(const Shot& shot, std::span<const std::string_view> keys) {
-  return to_json(shot, Writer(false, keys));
-}
 std::string camera_to_json(const CameraSettings& camera) { return to_json(camera); }
 std::string light_to_json(const Light& light) { return to_json(light); }
+
+template <typename Record>
+std::string to_json_without(const Record& record, std::span<const std::string_view> keys) {
+  return to_json(record, Writer(false, keys));
+}
+template std::string to_json_without(const Shot&, std::span<const std::string_view>);
+template std::string to_json_without(const Light&, std::span<const std::string_view>);
+template std::string to_json_without(const EmitterSetting&, std::span<const std::string_view>);
+template std::string to_json_without(const GroupSetting&, std::span<const std::string_view>);
 
 }  // namespace ferry

@@ -2,6 +2,8 @@
 
 #include <ctime>
 
+#include "simulator/leader_inspector.h"
+
 namespace ferry::simulator {
 namespace {
 
@@ -22,7 +24,9 @@ MeteredCoordinator::MeteredCoordinator(Timeline& timeline, Network& network, Met
                }),
       transport_(timeline, network, process_, options.name),
       metadata_(timeline, network, etcd, process_, options.name),
-      coordinator_(options, *this, *this, *this) {}
+      coordinator_(options, *this, *this, *this) {
+  inspect_leader(process_, coordinator_);
+}
 
 void MeteredCoordinator::handle(pb::ApiRequest request, Reply::Answer answer) {
   process_.run(metered([this, request = std::move(request), answer = std::move(answer)] {

@@ -2,26 +2,57 @@
 
 #include <sys/mman.h>
 
+#include <set>
+
 #include "protocol/wire/ray_record.h"
+#include "worker/reuse/relit_keys.h"
 
 namespace ferry {
+namespace {
 
-uint64_t terms_of_trails(const Frame& frame) {
-  uint64_t terms =
-      hash_of(std::bit_cast<uint64_t>(double{frame.grid.spacing}),
-              uint64_t{frame.lights.has_lobe_factors()}, uint64_t{frame.has_unshaded_lights},
-              uint64_t{frame.lights.has_blockers()});
-  const LinkSets receivers(frame.shot.lights, &Light::illuminates);
+uint64_t hash_of_receivers(const Shot& shot) {
+  const LinkSets receivers(shot.lights, &Light::illuminates);
+  uint64_t hash = 0;
   for (const ObjectPatterns* list : receivers.lists()) {
-    terms = hash_of(terms, list->size());
-    for (const std::string& pattern : *list) terms = hash_of(terms, hash_text(pattern));
+    hash = hash_of(hash, list->size() + 1);
+    for (const std::string& pattern : *list) hash = hash_of(hash, hash_text(pattern));
   }
-  // A row that is not sampled is nobody's twin.
+  return hash;
+}
+
+// A row that is not sampled is nobody's twin.
+uint64_t hash_of_dark_rows(const Frame& frame) {
+  uint64_t hash = 1;
   for (const EmissiveTriangle& row : frame.scene->lights()) {
     const float glow = average(frame.lights.baked().emission(row.emission, row.object));
-    terms = hash_of(terms, uint64_t{glow > 0 && glow < kInfinity});
+    hash = hash_of(hash, uint64_t{glow > 0 && glow < kInfinity});
   }
-  return terms;
+  return hash;
+}
+
+uint64_t value_of(TrailTerm term, const Frame& frame) {
+  switch (term) {
+    case TrailTerm::kNone: break;
+    case TrailTerm::kGrid: return std::bit_cast<uint64_t>(double{frame.grid.spacing});
+    case TrailTerm::kLobeFactors: return uint64_t{frame.lights.has_lobe_factors()};
+    case TrailTerm::kUnshadedLights: return uint64_t{frame.has_unshaded_lights};
+    case TrailTerm::kBlockers: return uint64_t{frame.lights.has_blockers()};
+    case TrailTerm::kReceivers: return hash_of_receivers(frame.shot);
+    case TrailTerm::kDarkRows: return hash_of_dark_rows(frame);
+  }
+  return 0;
+}
+
+}  // namespace
+
+uint64_t terms_of_trails(const Frame& frame) {
+  std::set<TrailTerm> terms;
+  for (const std::span<const RelitKey> keys : relit_keys::kAll) {
+    for (const RelitKey& key : keys) terms.insert(key.term);
+  }
+  uint64_t hash = 1;
+  for (const TrailTerm term : terms) hash = hash_of(hash, value_of(term, frame));
+  return hash;
 }
 
 TrailStep::TrailStep(uint8_t* start, float distance, ByteView surface, ByteView ray)

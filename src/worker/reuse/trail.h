@@ -13,7 +13,7 @@
 namespace ferry {
 
 // A hash of what a frame's lights do to paths that never meet them. A trail is of use only to the
-// frames of its view that have the same.
+// frames of its view that have the same. relit_keys.h says which terms there are.
 uint64_t terms_of_trails(const Frame& frame);
 
 // It points into a TrailChunk, and is followed there by its surface and then its next ray.

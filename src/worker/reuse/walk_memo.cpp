@@ -26,14 +26,16 @@ PathRay WalkMemo::begin(const PathRay& first) {
     last.unlinked = first.unlinked;
     return last;
   }
-  entry_for(first.key) = {first.key, first.bounce, fingerprint};
+  entry_for(first) = {first.key, first.bounce, first.caught, fingerprint};
   return first;
 }
 
 void WalkMemo::end(const PathRay& last) {
   if (begun_.empty() || last.walk.step < kLeastSteps) return;
-  Begun& begun = entry_for(last.key);
-  if (begun.key != last.key || begun.bounce != last.bounce || begun.fingerprint == 0) return;
+  Begun& begun = entry_for(last);
+  if (begun.key != last.key || begun.bounce != last.bounce || begun.caught != last.caught ||
+      begun.fingerprint == 0)
+    return;
   record_.clear();
   RayRecord::write_path(record_, last);
   CastTable::Access(*table_, job_).keep(CastName::of_walk(last, begun.fingerprint), record_);
@@ -41,9 +43,11 @@ void WalkMemo::end(const PathRay& last) {
 }
 
 // The paths of one turn nearly all get entries of their own.
-WalkMemo::Begun& WalkMemo::entry_for(RayKey key) {
+WalkMemo::Begun& WalkMemo::entry_for(const PathRay& path) {
+  const auto [pixel, sample] = path.key;
+  const size_t place = pixel.x + 32 * size_t{sample} + 1056 * size_t{pixel.y};
   begun_.resize(kMostBegun);
-  return begun_[(key.pixel.x + 32 * size_t{key.sample} + 1056 * size_t{key.pixel.y}) % kMostBegun];
+  return begun_[(place + kMostBegun / 3 * static_cast<size_t>(path.caught)) % kMostBegun];
 }
 
 }  // namespace ferry

@@ -36,10 +36,11 @@ class WalkMemo {
   struct Begun {
     RayKey key;
     uint16_t bounce = 0;
+    Caught caught = Caught::kNo;
     uint64_t fingerprint = 0;
   };
 
-  Begun& entry_for(RayKey key);
+  Begun& entry_for(const PathRay& path);
 
   CastTable* const table_;
   const uint32_t job_;

@@ -476,6 +476,10 @@ void BundleTracer::go_on_from_relit(Landing& landing) {
     park(attempt, landing);
   } else if (landing.scatter.is_cut) {  // The frame that kept the step had another light cache.
     advance(*frame_, landing, Sink{*this, attempt});
+  } else if (landing.scatter.passes_cut) {  // Likewise, and the later steps are not this path's.
+    step.read_ray(landing.scatter.next);
+    if (landing.scatter.next) landing.scatter.next->is_past_cut = true;
+    advance(*frame_, landing, Sink{*this, attempt});
   } else {
     step.read_ray(landing.scatter.next);
     advance(*frame_, landing, Sink{.tracer = *this, .attempt = attempt, .followed = step});

@@ -30,6 +30,17 @@ TEST(FileVersions, OnlyAChangeToWhatWasReadEndsASequence) {
   EXPECT_THROW(versions.watch([] {}), BadInput);
 }
 
+TEST(FileVersions, SoDoesANameThatResolvesElsewhere) {
+  FileVersions versions;
+  const auto resolve = [&](const char* name, const char* place) {
+    versions.watch([&] { FileVersions::note_resolution(name, place); });
+  };
+  resolve("asset:hat", "/v1/hat.usd");
+  EXPECT_NO_THROW(resolve("asset:hat", "/v1/hat.usd"));
+  EXPECT_NO_THROW(resolve("asset:coat", "/v2/coat.usd"));
+  EXPECT_THROW(resolve("asset:hat", "/v2/hat.usd"), BadInput);
+}
+
 TEST(FileVersions, SoDoesANewFileThatMayHideOneThatWasRead) {
   const TemporaryDraft folder;
   const auto save = [&](const char* place) {

@@ -244,7 +244,7 @@ TEST_F(RetentionTest, NorTheRepairsThatFillOneRackWhileTheOtherIsDown) {
   for (WorkerNumber worker = 0; worker < 4; ++worker)
     workers_.heartbeat(worker).set_free_bytes(kDiskReserveOfJobs);
   workers_.run_for(1s);
-  context_.disks.want(kMegabyte);
+  context_.disks.pressure.want(kMegabyte);
   EXPECT_THAT(review(), IsEmpty());
 }
 

@@ -92,6 +92,21 @@ class HistoryTest : public ::testing::Test {
   Candidate leader_{world_, "leader"};
 };
 
+TEST_F(HistoryTest, TheKindsOfItsRecordsDecideWhetherAWriteIsCopied) {
+  History history = term();
+  history.write({{"clock", "noon"}, {"filters/city", "a filter"}});
+  history.write_uncopied({{"jobs/1", "a running job"}});
+  world_.run_for(1s);
+  EXPECT_TRUE(history.uncopied().empty());
+  EXPECT_EQ(history.last_serial(), 0);
+
+  history.write({{"scenes/city", std::nullopt}, {"filters/city", std::nullopt}});
+  history.write({{"of-a-new-kind", "anything"}});
+  world_.run_for(1s);
+  for (const char* key : {"scenes/city", "filters/city", "of-a-new-kind"})
+    EXPECT_TRUE(history.uncopied().contains(key)) << key;
+}
+
 TEST_F(HistoryTest, ACopyHasNoDateIfTheClocksAreRight) {
   History history = term();
   const pb::RecordCopy copy = change(history, 0);

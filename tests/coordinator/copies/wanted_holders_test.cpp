@@ -37,7 +37,7 @@ TEST(WantedHolders, GoBeyondThePartnersForRoomAndAskForItIfThereIsNone) {
   for (const WorkerNumber worker : farm.get().up()) disks[worker].free = kDiskReserveOfJobs;
   const Thing thing{.copies = 2, .bytes = kMegabyte};
   EXPECT_THAT(wanted(thing, {0}, farm), ElementsAre(0));
-  EXPECT_GT(disks.take_wanted(0), 0);
+  EXPECT_GT(disks.pressure.take_wanted(0), 0);
   disks[farthest].free += kMegabyte;
   EXPECT_THAT(wanted(thing, {0}, farm), ElementsAre(0, farthest));
   DiskLedger::Promise promise(disks);

@@ -24,6 +24,7 @@ class FilmLedgerTest : public ::testing::Test {
 
   std::map<WorkerNumber, pb::TilePlan> keepers_of(uint32_t tile) {
     film.publish(nullptr, ++revision, true);
+    EXPECT_EQ(broken_invariant(film), "");
     std::map<WorkerNumber, pb::TilePlan> keepers;
     for (const WorkerNumber worker : membership.get().up()) {
       pb::JobPlan plan;

@@ -42,7 +42,8 @@ TEST_F(Proofs, OfABlankTileAreAllZeroInEveryLayerAtEveryStep) {
   for (const std::string& layer : layers_of(shot_)) {
     for (uint32_t step = 1; step <= PreviewEncoder::kMostStep; step *= 2) {
       const size_t squares = size_t{divide_up(shot_.width, step)} * divide_up(shot_.height, step);
-      EXPECT_EQ(fetch(layer, step), std::vector<float>(3 * squares)) << layer << " by " << step;
+      const float blank = layer == kCatcherLayer ? 1 : 0;  // That one leaves the plate as it is.
+      EXPECT_EQ(fetch(layer, step), std::vector(3 * squares, blank)) << layer << " by " << step;
     }
   }
 }

@@ -79,8 +79,8 @@ TEST(ResultMerger, KeepsAClampedShotsIndirectLightApartBySample) {
   Bytes records;
   for (const LightGroup group : {0, 1}) {
     merger.add_light({0, 1}, {Rgb::gray(9), group});
-    merger.add_light({0, 1}, {{1.5f, 0.75f, 0}, group, {}, 5});
-    merger.add_light({0, 1}, {Rgb::gray(0.25f), group, {}, 6});
+    merger.add_light({0, 1}, {{1.5f, 0.75f, 0}, group, {}, {}, 5});
+    merger.add_light({0, 1}, {Rgb::gray(0.25f), group, {}, {}, 6});
     for (const uint16_t sample : {4, 5}) merger.note_split({{0, 1}, sample});
     merger.add_credit({0, 1}, 1);
     merger.take(records);
@@ -104,7 +104,8 @@ TEST(ResultMerger, ClampsAWholeSampleItselfInEveryGroup) {
   const Shot shot{.lights = {{.group = "key"}}, .clamp = 2, .aovs = {.light_groups = true}};
   const FilmLayout layout(shot);
   ResultMerger merger(shot);
-  for (const LightGroup group : {0, 1}) merger.add_light({0, 0}, {{1.5f, 0.75f, 0}, group, {}, 5});
+  for (const LightGroup group : {0, 1})
+    merger.add_light({0, 0}, {{1.5f, 0.75f, 0}, group, {}, {}, 5});
   merger.note_split({{0, 0}, 5});
   merger.note_split({{1, 0}, 4});
   TileSums sums({0, 0, 1, 1}, layout);
@@ -123,16 +124,20 @@ TEST(ResultMerger, KeepsTheLastSumsOfTheLargestFilm) {
                      .light_groups = true,
                      .position = true,
                      .motion = true}};
+  shot.aovs.shadow_catcher = true;
   for (size_t i = 1; i < LightGroups::kMost; ++i)
     shot.lights.push_back({.group = std::to_string(i)});
   for (size_t i = 0; i < PathAutomaton::kMostLayers; ++i) shot.aovs.add(std::to_string(i) + "=CDL");
+  for (size_t i = 0; i < kMostPrimvarLayers; ++i) shot.aovs.add("primvar:p" + std::to_string(i));
   const FilmLayout layout(shot);
   ASSERT_EQ(layout.channel_count(), FilmLayout::kMaxChannels);
   ResultMerger merger(shot);
   merger.add_credit({}, kWholeCredit);
   merger.add_light({}, {Rgb::gray(1), LightGroups::kMost - 1});
+  merger.add_light({}, {.color = Rgb::gray(1), .caught = Caught::kCount});
   TileSums sums({0, 0, 1, 1}, layout);
   add_results(take(merger), 0, sums);
+  EXPECT_TRUE(sums.sums()[layout.first_of(LightGroups::kMost - 1) + 2] == to_sum(1));
   EXPECT_TRUE(sums.sums().back() == to_sum(1));
 }
 

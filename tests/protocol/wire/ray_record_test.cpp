@@ -40,6 +40,7 @@ T with_random_fields(uint64_t seed) {
     record.met_sheets = record.label.is_indirect = record.label.has_small_credit = true;
   }
   record.leaves_fibre = true;
+  record.caught = Caught::kInPlate;
   return record;
 }
 
@@ -94,7 +95,7 @@ void expect_round_trip(const ShadowRay& shadow, Site site, size_t bytes) {
 
 TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
   const auto full = with_random_fields<PathRay>(1);
-  expect_round_trip(full, {}, 0, 119 + sizeof(WalkState) + sizeof(SolidStack));
+  expect_round_trip(full, {}, 0, 120 + sizeof(WalkState) + sizeof(SolidStack));
   const PathRay path{.ray = {full.ray.origin, full.ray.direction},
                      .key = full.key,
                      .bounce = kMaxBounces,
@@ -122,7 +123,7 @@ TEST(RayRecord, KeepsEveryBitOfAPathInTheBytesThatItClaims) {
 
 TEST(RayRecord, KeepsEveryBitOfAShadowRay) {
   const auto full = with_random_fields<ShadowRay>(2);
-  expect_round_trip(full, 6, 90);
+  expect_round_trip(full, 6, 91);
   ShadowRay shadow{.ray = {full.ray.origin, full.ray.direction},
                    .key = full.key,
                    .distance = kInfinity,

@@ -23,7 +23,7 @@ CacheCell matte(std::array<int64_t, 3> cube, Vec3f facing = kUp) {
 void add_paths(CellSums& cells, CacheCell cell, int paths, float light) {
   const Sum weight = paths * to_sum(1);
   const Sum all = paths * to_sum(light);
-  cells.add(cell, std::array<Sum, 7>{paths, weight, weight, weight, all, all, all});
+  cells.add(cell, std::array<Sum, 8>{paths, weight, weight, weight, all, all, all, 3 * all});
 }
 
 Bytes bytes_from(const CellSums& cells) {
@@ -63,17 +63,28 @@ TEST(LightCache, AFloorIsBarredOnlyUnderAWallThatHasADarkSide) {
   }
 }
 
-TEST(LightCache, TheLightBesideACellLeavesOutItsOwn) {
+// Each path finds a light of 1, but those of the first four columns find 100, and one finds 5000.
+TEST(LightCache, ACellKnowsTheLightAboutItsPathsPixelsAndNotItsOwnLuck) {
+  const Shot training = training_of(kMaxTrainingPaths);
+  const FilmLayout film(training);
+  TileSums tile({0, 0, 32, 32}, film);
+  for (uint16_t y = 0; y < 32; ++y) {
+    for (uint16_t x = 0; x < 32; ++x) {
+      const bool is_spaced = y % 4 == 1;
+      const int64_t cube = x == 9 && is_spaced ? 1 : (x == 1 || x == 20) && is_spaced ? 2 : 3;
+      const float light = x < 4 ? 100 : x == 9 && y == 5 ? 5000 : 1;
+      film.add_first_hit({.albedo = Rgb::gray(1), .cell = matte({cube, 0, 0}).key()},
+                         tile.at({x, y}));
+      film.add_light({Rgb::gray(light)}, tile.at({x, y}));
+    }
+  }
   CellSums cells(CellLayout::kSlots);
-  add_paths(cells, matte({0, 0, 0}), 10, 1);
-  add_paths(cells, matte({1, 0, 0}), 10, 40);
-  add_paths(cells, matte({2, 0, 1}), 30, 5);
-  add_paths(cells, matte({4, 0, 0}), 10, 128);
-  add_paths(cells, matte({1, 0, 0}, {1, 0, 0}), 10, 9);
+  CellLayout(training).for_each_record(
+      tile, [&](CacheCell cell, std::span<const Sum> sums) { cells.add(cell, sums); });
   const LightCache table = table_from(bytes_from(cells));
-  EXPECT_EQ(table.find(matte({1, 0, 0})).value().light_beside(), 4);
-  EXPECT_EQ(table.find(matte({0, 0, 0})).value().light_beside(), 40);
-  EXPECT_EQ(table.find(matte({4, 0, 0})).value().light_beside(), kInfinity);
+  EXPECT_GT(table.find(matte({1, 0, 0})).value().light().g, 600);
+  EXPECT_EQ(table.find(matte({1, 0, 0})).value().surroundings(), 1);
+  EXPECT_EQ(table.find(matte({2, 0, 0})).value().surroundings(), 50.5);
 }
 
 TEST(LightCache, KnowsTheDarkestPatchAboutEachPlaceOfTheView) {

@@ -39,7 +39,8 @@ std::vector<std::pair<Pixel, FirstHit>> random_hits(int count) {
                                       .depth = 1.0f + random.below(3),
                                       .object = 1 + random.below(60),
                                       .position = {any(), any(), any()},
-                                      .motion = {any(), any()}});
+                                      .motion = {any(), any()},
+                                      .view_depth = 1 + 0.01f * (i % 500)});
   }
   return hits;
 }
@@ -97,7 +98,8 @@ TEST(FilmParts, NoStateIsLargerThanTheyStated) {
     const size_t when_empty = bytes_of_parts(parts).size();
     for (uint32_t sample = 0; sample < samples;) {
       const uint32_t end = unit_end(sample, samples);
-      for (; sample < end; ++sample) parts.add_hit({}, {.depth = 1.0f + sample, .object = sample});
+      for (; sample < end; ++sample)
+        parts.add_hit({}, {.depth = 1.0f + sample, .object = sample, .view_depth = 1.0f + sample});
       parts.settle(end);
       EXPECT_LE(bytes_of_parts(parts).size() - when_empty, parts.bytes_in_a_state(samples));
     }

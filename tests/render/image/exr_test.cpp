@@ -7,6 +7,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "render/image/exr_reader.h"
 #include "render/image/exr_tiles.h"
 #include "render/image/image_difference.h"
 #include "render/image/image_output.h"
@@ -16,6 +17,14 @@ namespace ferry {
 namespace {
 
 // Arbitrary bits: NaNs, infinities and denormals among them.
+Image read_exr(const std::filesystem::path& path) {
+  ExrReader reader(path);
+  Image image = reader.header();
+  image.allocate();
+  reader.read(image);
+  return image;
+}
+
 Image cropped_noise() {
   Image image{.width = 300, .height = 200, .window = {17, 5, 118, 76}};
   for (const char* name : {"R", "G", "normal.X", "samples"}) {

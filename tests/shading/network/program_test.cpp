@@ -26,7 +26,7 @@ TEST(Program, IsRefusedIfItReadsWhatIsNotThere) {
   for (const ProgramStep wrong :
        {ProgramStep{kAdd, 0, {1, 3}}, ProgramStep{Operation{999}}, ProgramStep{kInput, 99},
         ProgramStep{kCell, 6}, ProgramStep{kPerlin3, 4}, ProgramStep{kLoad, 0x8000},
-        ProgramStep{kStore, 999}, ProgramStep{kStore, 0x8003}, ProgramStep{kLookUp, 64}}) {
+        ProgramStep{kStore, 999}, ProgramStep{kStore, 0x8007}, ProgramStep{kLookUp, 64}}) {
     EXPECT_THROW(Program({input, wrong}), BadInput);
   }
   EXPECT_THROW(Program(std::vector(ProgramFacts::kMostValues / 2, input)), BadInput);

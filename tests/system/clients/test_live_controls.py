@@ -170,6 +170,12 @@ class Panel(PanelTest):
         self.double_click(*labels[1:])
         self.assertEqual(self.saved()["lights"][0]["blockers"], [second | {"size": [0.1, 0.2, 0]}])
 
+    def test_a_range_has_a_distance_and_no_place(self):
+        self.open_and_find("key", lights=[SPOT | {"blockers": [{"shape": "range", "radius": 2, "edge": 1}]}])
+        self.browser.find("#blockers summary").click()
+        self.slider("Distance of blocker 1").send_keys(Keys.HOME)
+        self.assertEqual(self.saved()["lights"][0]["blockers"], [{"shape": "range", "radius": 0, "edge": 1}])
+
     def test_move_to_pick_needs_a_pick_and_keeps_a_cards_turn(self):
         card = {"shape": "card", "center": [9, 9, 9], "rotation": [10, 20, 30]}
         self.open_and_find("key", lights=[SPOT | {"blockers": [card]}])

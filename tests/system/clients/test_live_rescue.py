@@ -60,6 +60,15 @@ class Slips(RescueTest):
         self.slow_double_click(".blocker .controls button:last-child", lambda: len(self.browser.texts(".blocker")) < 2)
         self.assertEqual(self.saved()["lights"][0]["blockers"], [{"center": [8, 0, 0]}])
 
+    def test_a_deleted_lights_comment_stands_above_no_other_light(self):
+        self.open_and_find("key", lights=[SPOT, SPOT | {"name": "fill"}])
+        self.live.await_end(self.edit_file(self.file.read_text().replace('"lights": [', '"lights": [\n// Why the key.\n')))
+        self.browser.press("Delete")
+        self.browser.press("Save")
+        self.browser.await_text("#notices", "Saved")
+        self.assertRegex(self.file.read_text(), '(?s)"fill".*// Why the key')
+        self.assertNotIn('"key"', self.file.read_text())
+
     def test_a_copy_needs_a_name(self):
         self.open_and_find("key", lights=[SPOT])
         self.browser.run("window.prompt = () => ' '")

@@ -81,7 +81,7 @@ class Farm(PageTest):
         def edge(selector, side):
             return browser.run(f"return document.querySelector('{selector}').getBoundingClientRect().{side}")
 
-        for width in (1280, 1024):
+        for width in (1280, 1024, 961, 760, 500):
             browser.driver.set_window_size(width, 800)
             with self.subTest(width=width):
                 self.assertLess(edge(f"#job-{job} .number a", "right"), edge(f"#job-{job} canvas", "left"))

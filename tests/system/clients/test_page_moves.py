@@ -43,6 +43,20 @@ class NewLeader(PageTest):
         self.assertTrue((browser.picture() == picture).all())
         self.assert_same_image(self.await_download(job), "waited.exr")
 
+    def test_it_follows_a_try_that_comes_before_it_has_moved(self):
+        self.set_up(1)
+        first = self.detach("harbor", *ENDLESS)
+        leader, _ = self.open(f"jobs/{first}")
+        self.browser.await_text("h1", f"Job {first}")
+        self.browser.block("*/alive")
+        self.farm.kill(leader)
+        second = self.detach("harbor", *ENDLESS, "--bounces", 1, "--supersede")
+        self.browser.block()
+        self.await_move()
+        self.browser.await_text("h1", f"Job {second}")
+        self.browser.open(self.url, f"jobs/{first}")
+        self.browser.await_text(".reason", f"by job {second}")
+
     def test_a_pause_that_the_old_one_never_confirmed_is_told_of(self):
         self.set_up(1)
         job = self.detach("harbor", *ENDLESS)

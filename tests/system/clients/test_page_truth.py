@@ -1,6 +1,7 @@
 """The farm's page shows what is so, and does what was clicked."""
 
 import json
+import re
 
 from selenium.webdriver import ActionChains
 
@@ -41,6 +42,31 @@ class Values(PageTest):
         self.assertAlmostEqual(depth / 252.17, 1, delta=0.004)
         self.browser.choose("motion")
         self.browser.await_text("footer", "1 spp · 0 0 0")
+
+    def test_objects_that_share_a_pixel_are_named_with_their_shares(self):
+        self.set_up(1)
+        half = WALL.format("stone").partition("WorldBegin")[2].replace("-900 -900 252.17  900 -900 252.17  0 900 252.17", "0 -99 99  99 0 99  0 99 99")
+        job = self.detach(self.write("two.pbrt", WALL.format("brick") + half), "--resolution", "1x1", "--spp", 16, "--aovs", "cryptomatte")
+        self.ferry("wait", job, "-o", "two.exr")
+        image = read_exr(self.folder / "two.exr")
+        self.browser.open(self.url, f"jobs/{job}")
+        self.browser.choose("cryptomatte")
+        self.browser.await_frame()
+        ActionChains(self.browser.driver).move_to_element(self.browser.find("canvas")).perform()
+        self.browser.await_text("footer", "%")
+        shown = dict(re.findall(r"(\w+) (\d+)%", self.browser.texts("footer")[0]))
+        self.assertEqual(set(shown), {"brick", "stone"})
+        self.assertEqual(list(map(int, shown.values())), [int(100 * image[f"CryptoObject00.{letter}"][0, 0]) for letter in "GA"])
+
+    def test_each_cryptomatte_has_its_own_names(self):
+        self.set_up(1)
+        wall = self.write("wall.pbrt", WALL.format("brick"))
+        job = self.detach(wall, "--resolution", "1x1", "--spp", 1, "--aovs", "cryptomatte,cryptomatte_material")
+        self.ferry("wait", job)
+        self.browser.open(self.url, f"jobs/{job}")
+        self.browser.choose("cryptomatte_material")
+        self.browser.await_frame()
+        wait_until(lambda: self.under_the_pointer() == "brick", "the material's name")
 
     def test_objects_have_the_names_of_the_new_try(self):
         self.open_wall("cryptomatte")
@@ -107,6 +133,15 @@ class Farm(PageTest):
 
         ActionChains(browser.driver).move_to_element(browser.find("h1")).perform()
         wait_until(lambda: browser.texts("td.number") == list(map(str, (newcomer, *jobs[1:], first))), "the usual order")
+
+    def test_the_job_that_ended_last_is_first_among_the_ended(self):
+        self.set_up(1)
+        long = self.paused_job(*ENDLESS)
+        quick = [self.finished_job(*SMALL, "--seed", seed) for seed in range(3)]
+        self.ferry("cancel", long)
+        self.browser.open(self.url, "queue")
+        self.browser.await_text("main", "1 older job")
+        self.assertEqual(self.browser.texts("td.number"), list(map(str, (long, quick[2], quick[1]))))
 
     def test_clicks_take_effect_though_their_view_is_left(self):
         self.set_up(1)
@@ -212,6 +247,13 @@ class Downloads(PageTest):
         self.ferry("preview", job, "-o", "whole.exr")
         self.assertTrue(download.read_bytes() == (self.folder / "whole.exr").read_bytes())
 
+    def test_a_deep_download_is_the_file_of_ferry_wait(self):
+        self.set_up(2)
+        job = self.finished_job("--resolution", "70x40", "--spp", 4, "--aovs", "deep,cryptomatte")
+        self.browser.open(self.url, f"jobs/{job}")
+        self.browser.press("Download deep EXR")
+        self.assertTrue(self.await_download(f"{job}.deep").read_bytes() == (self.folder / "waited.deep.exr").read_bytes())
+
     def ask_for_the_denoised(self, *frame):
         job = self.finished_job(*frame, "--denoise")
         self.browser.open(self.url, f"jobs/{job}")
@@ -242,6 +284,15 @@ class Downloads(PageTest):
         for name in waited.channels:
             error = abs(got[name] - waited[name]).mean()
             self.assertLessEqual(error, 0.01 * waited[name].mean() if name.startswith("denoised") else 0, name)
+
+    def test_so_is_one_with_half_floats_in_acescg(self):
+        self.wheel_python("denoiser")
+        self.set_up(2, memory="512MB")
+        # It is cut into smaller blocks than the largest, so that each worker has one.
+        self.write("shot.json", json.dumps({"resolution": [300, 80], "spp": 2, "half_floats": True, "color_space": "acescg"}))
+        job = self.ask_for_the_denoised("--shot", "shot.json")
+        self.ferry("wait", job, "--denoise", "-o", "waited.exr")
+        self.assert_same_image(self.await_download(f"{job}-denoised"), "waited.exr")
 
     def test_the_page_says_if_no_worker_can_denoise(self):
         self.set_up(1)

@@ -1,18 +1,14 @@
 """The history checker can fail: each of its rules is shown a record that breaks it."""
 
-import hashlib
 import sys
 import unittest
 
-import numpy
-
-from harness import ROOT, FerryTest, read_exr
+from harness import ROOT
 
 sys.path.append(str(ROOT / "tools/history"))
 from evidence import needs, verdict
 from history import History
 from rules import judge
-from tile_digests import digest_image
 
 ORDER = {"scene": "quay", "shot": "draft", "spp": 8}
 FULL = "ferry: the queue is full; try again in 5 s"
@@ -28,12 +24,20 @@ def image(*counts):
     return shape | {"attributes": attributes, "tiles": tiles}
 
 
+def deep_image(*counts):
+    tiles = [f"deep {tile}/{count}" if count else "" for tile, count in enumerate(counts)]
+    return {"window": [0, 0, 64, 32], "attributes": {"ferry:samples": min(counts), "ferry:camera": "there"}, "tiles": tiles}
+
+
 class StatedReferences:
     def scene_id(self, scene):
         return f"id of {scene}"
 
     def image(self, order):
         return image(order["spp"], order["spp"])
+
+    def deep(self, order):
+        return deep_image(order["spp"], order["spp"]) if order["shot"] == "deep" else None
 
     def denoised(self, _):
         return [0.5, 0.25]
@@ -190,6 +194,14 @@ class Rules(RulesTest):
             small | {"late": unknown(3700, 1), "done/status/kept_seconds": 3650},
             small | {"late": unknown(500, 1), "in vain": call("cancel", 100, job=1)},
         )
+
+    def test_its_time_may_begin_with_a_submit_that_named_it_only_in_a_note(self):
+        def expired(first_start, named):
+            first = submit(first_start, "c", detach=False, stderr=f"Submitted job {named}.\n", image=image(8, 8))
+            edits = {"settings/limits": [2, 2, 20], "first": first, "again": submit(130, "c", job=3), "late": unknown(131, 3)}
+            return "jobs_survive" not in self.broken(edits)
+
+        self.assertEqual([expired(100, 3), expired(112, 3), expired(100, 4)], [True, False, False])
 
     def test_a_removal_takes_only_the_images_that_it_was_asked_to(self):
         gone = {"late": unknown(101, 1)}
@@ -573,19 +585,3 @@ class Rules(RulesTest):
 
         self.assert_allows(memory(0))
         self.assert_breaks("workers_stay_under_caps", memory(1))
-
-
-class TileDigests(FerryTest):
-    def test_they_agree_with_another_reader(self):
-        self.ferry("generate", "harbor", "--size", "10MB", "--threads", 2, "-o", "scene")
-        shot = ["--resolution", "100x60", "--spp", 3, "--crop", "5,7,75,47", "--threads", 2]
-        self.ferry("render", "scene", *shot, "-o", "a.exr")
-        data, other = (self.folder / "a.exr").read_bytes(), read_exr(self.folder / "a.exr")
-        ours = digest_image(data)
-        self.assertEqual(tuple(ours["window"]), other.window)
-        planes = numpy.stack([other[name] for name in ours["channels"]])
-        tiles = [planes[:, y : y + 32, x : x + 32] for y in (0, 32) for x in (0, 32, 64)]
-        digests = [hashlib.sha256(tile.tobytes()).hexdigest()[:16] for tile in tiles]
-        self.assertEqual(ours["tiles"], [[3, digest] for digest in digests])
-        for length in (0, 100, len(data) // 2, len(data) - 1):
-            self.assertIn("error", digest_image(data[:length]))

@@ -1,5 +1,6 @@
 """A shot and its sky that lose their copies."""
 
+import re
 import shutil
 import signal
 
@@ -8,6 +9,7 @@ from farm import FarmTest
 from harness import write_exr
 from local_farm import wait_until
 from made_scenes import Gltf, MadeSceneTest, ball, lambert
+from sequences import PATTERN, SMALL, SequenceTest
 
 
 class LostShot(FarmTest, MadeSceneTest):
@@ -106,3 +108,33 @@ class LostShot(FarmTest, MadeSceneTest):
         self.assertEqual(self.detach(*order), job)
         self.ferry("wait", job, "-o", "out.exr")
         self.assert_same_image("out.exr", self.reference(*self.frame, "--spp", 4))
+
+
+class LostSkyOfASequence(SequenceTest):
+    def test_the_sequence_ends_once_it_is_submitted_again(self):
+        farm = self.start_writing_farm(2)
+        write_exr(self.folder / "sky.exr", dict.fromkeys("RGB", np.ones((8, 16), np.float32)))
+        shot = self.write("sky.json", '{"lights": [{"type": "environment", "image": "sky.exr"}]}')
+        self.ferry("bake", self.still, "--time", 0, "-o", "baked")
+        self.ferry("push", "baked")
+        of_the_scene = set(farm.folder.glob("**/blobs/*"))
+        frame = ("baked", "--shot", shot, "--allow", "motion", *SMALL)
+        order = (*frame, "--frames", "1-2", "--write", PATTERN)
+        self.outputs.rmdir()
+        number = self.detach(*order, "--request-key", "first")
+
+        farm.down()
+        for file in set(farm.folder.glob("**/blobs/*")) - of_the_scene:
+            file.unlink()
+        farm.up()
+        self.outputs.mkdir(exist_ok=True)
+        why = "an image that its shot names"
+        paused = self.await_status(number, lambda s: why in s["reason"], "the reason")
+        sky = re.search(r"blob (\w+)", paused["reason"])[1]
+
+        self.assertEqual(self.detach(*order, "--request-key", "first"), number)
+        with self.known_bug("repeated-sequence-sends-no-lost-image", saying="no sky"):
+            self.assertTrue(list(farm.folder.glob(f"**/blobs/{sky}")), "no sky")
+        self.detach(*order)
+        self.ferry("wait", number)
+        self.assert_delivered(*frame, frames="1-2")

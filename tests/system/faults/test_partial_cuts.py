@@ -44,6 +44,19 @@ class Ports(GatedTest):
 
         wait_until(is_told_of_the_cut, "a refusal that names the cut", 120)
 
+    def test_a_gateway_that_is_cut_off_from_the_holders_of_a_blob_says_so_without_waiting_for_them(self):
+        scene = self.make_harbor(size="10MB")
+        self.start_farm(2)
+        self.gate_coordinators()
+        self.ferry("push", scene, "--name", "harbor")
+        for coordinator in self.farm.processes("coordinator"):
+            coordinator["--gateway-port"].refuses = sent_by(*self.farm.processes("worker"))
+
+        def is_told_of_the_cut():
+            return "is cut off from the holders" in self.ferry("info", "harbor", "--patience", 1, expect=None).stderr
+
+        wait_until(is_told_of_the_cut, "a refusal that names the cut", 120)
+
 
 class Elections(GatedTest):
     def test_one_of_two_racks_that_are_parted_keeps_the_lead(self):

@@ -164,6 +164,81 @@ class Addon(FarmTest):
         expected = [f"omitted materials: the {what} the material material.002" for what in ("displacement of", *(f"{node} in" for node in nodes))]
         self.assertCountEqual([line for line in said.splitlines() if line.startswith("omitted ")], expected)
 
+    def test_a_lost_setting_is_named_only_if_it_changes_the_picture(self):
+        said = self.blender("""
+            import ferry_render
+            floor = bpy.data.objects["Plane"]
+            floor.data.uv_layers.new(name="second")
+            tree = floor.data.materials[0].node_tree
+            end = tree.nodes["Material Output"].inputs["Surface"]
+
+            def add(kind, name, output=0, inputs={}, **settings):
+                global end
+                node, both = tree.nodes.new(f"ShaderNode{kind}"), tree.nodes.new("ShaderNodeAddShader")
+                for key, value in (settings | {"name": name}).items():
+                    setattr(node, key, value)
+                for key, value in inputs.items():
+                    node.inputs[key].default_value = value
+                tree.links.new(node.outputs[output], both.inputs[0])
+                tree.links.new(both.outputs[0], end)
+                end = both.inputs[1]
+                return node
+
+            def image(alpha=1, mode="STRAIGHT", space="sRGB"):
+                made = bpy.data.images.new("image", 2, 2, alpha=True)
+                made.generated_color, made.alpha_mode, made.colorspace_settings.name = (1, 1, 1, alpha), mode, space
+                return made
+
+            add("TexImage", "fine", image=image(), extension="MIRROR")
+            add("TexImage", "fine", image=image(0.5, "CHANNEL_PACKED"))
+            add("TexImage", "fine", "Alpha", image=image(0.5))
+            add("TexImage", "holes", image=image(0.5))
+            add("TexImage", "solid", "Alpha", image=image(0.5, "NONE"))
+            add("TexImage", "wide", image=image(space="ACEScg"))
+            add("TexImage", "soft", image=image(), interpolation="Cubic")
+            add("TexImage", "tiled", image=image()).texture_mapping.scale.x = 2
+            add("NormalMap", "fine", uv_map="UVMap")
+            add("NormalMap", "turned", uv_map="second")
+            add("NormalMap", "baked", space="OBJECT")
+            add("Bump", "dents")
+            add("MapRange", "fine")
+            add("MapRange", "fine", inputs={"To Min": 2}, clamp=False)
+            add("MapRange", "flipped", inputs={"To Min": 2})
+            add("TexCoord", "fine", "UV", object=scene.camera)
+            add("TexCoord", "projected", "Object", object=scene.camera)
+            add("UVMap", "borrowed", from_instancer=True)
+            add("BsdfPrincipled", "fine", distribution="GGX", subsurface_method="BURLEY")
+            add("BsdfPrincipled", "old", inputs={"Metallic": 1}, distribution="GGX")
+            add("BsdfPrincipled", "skin", inputs={"Subsurface Weight": 1}, subsurface_method="RANDOM_WALK_SKIN")
+            add("BsdfGlass", "fine", distribution="BECKMANN")
+            add("BsdfAnisotropic", "rough", distribution="BECKMANN")
+
+            sky = scene.world.node_tree
+            ball, mapping = (sky.nodes.new(f"ShaderNode{kind}") for kind in ("TexEnvironment", "Mapping"))
+            ball.name, ball.projection, mapping.inputs["Scale"].default_value = "ball", "MIRROR_BALL", (1, 1, 2)
+            sky.links.new(mapping.outputs[0], ball.inputs[0])
+            sky.links.new(ball.outputs[0], sky.nodes["Background"].inputs[0])
+            bpy.data.lights["Sun"].use_shadow, bpy.data.lights["Area"].cycles.is_portal = False, True
+            bpy.context.view_layer.use_sky, bpy.context.view_layer.world_override = False, scene.world
+            scene.render.film_transparent = scene.cycles.film_transparent_glass = scene.camera.data.dof.use_dof = True
+            scene.camera.data.dof.aperture_blades, scene.cycles.sample_clamp_direct = 6, 0.2
+            for _, omission in ferry_render._omissions_of(bpy.context.evaluated_depsgraph_get()):
+                print(f"omitted {omission}")
+            """)
+        nodes = ("holes", "solid", "wide", "soft", "tiled", "turned", "baked", "dents", "flipped", "projected", "borrowed", "old", "skin", "rough", "ball", "Mapping")
+        others = ("shadows of Sun", "portal of Area", "leaving out of environment", "world override", "transparent glass", "aperture of Camera", "direct light")
+        for mention in (*(f"node {name}" for name in nodes), *others):
+            self.assertIn(mention, said)
+        self.assertEqual(said.count("omitted "), len(nodes) + len(others), said)
+
+    def test_the_films_exposure_multiplies_the_light(self):
+        self.blender("""
+            scene.cycles.film_exposure = 0.25
+            render("dim")
+            render("dim_cycles", "CYCLES")
+            """)
+        self.assert_is_like_cycles("dim")
+
     def test_a_muted_shader_node_has_no_effect_and_keeps_its_links(self):
         self.blender("""
             scene.ferry.samples = 2

@@ -65,6 +65,11 @@ class Lights(LayerTest):
         self.assertNotIn('"lamp"', text)
         self.assertIn("@../stage.usda@", text)
 
+    def test_a_stage_may_have_a_shadow_catcher(self):
+        self.write_stage(square("ground", 0, 2, 'string primvars:karma:object:holdoutmode = "Background"', size=2))
+        self.assert_is_written({"lights": {"/rig/key": {"exposure": 1.5}}})
+        self.assertIn("shadow_catcher.R", read_exr(self.folder / "layer.exr").channels)
+
     def test_new_lights_of_each_type(self):
         self.assert_is_written({"lights": NEW_LIGHTS})
 

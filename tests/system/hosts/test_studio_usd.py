@@ -6,6 +6,7 @@ import shutil
 
 from harness import WHEELS
 from hosts import BUILT, USD, require_built, set_variables
+from local_farm import wait_until
 from test_usd_memos import MemoTest, textured
 from test_usd_units import Studio
 from usd_stages import BLUE, CAMERA, GREEN, RED, UsdTest, at, bound, colored, prim, square
@@ -159,6 +160,26 @@ class Resolver(MemoTest, UsdTest):
         self.stage(placed("a", 0, "asset:sofa"), placed("b", 1, "./cache.abc"), metadata="subLayers = [@asset:set@, @./own.abc@]")
         own = [lambda name=name: self.layer(name, square(name[0], 1, len(name) - 7)) for name in ("db/set.usda", "own.usda")]
         self.assert_each_shows(copy("green.usda", "db/sofa.usda"), copy("blue.usda", "pointed.usda"), *own)
+
+    def test_a_sequence_is_of_one_version_of_each_name_or_stops(self):
+        self.start_farm(1, outputs=self.folder / "outputs")
+        self.layer("poster.usda", prim("Xform", "it", textured("look", "asset:map.png"), square("face", 0, 0, bound("../look"))))
+        self.layer("late.usda", prim("Xform", "it", square("face", 0, 0, "float[] primvars:displayOpacity.timeSamples = {1: [1], 3: [0.5]}")))
+        self.stage(placed("a", 0, "asset:chair"), placed("b", 1, "./poster.usda"), placed("c", 2, "./late.usda"))
+        frames = ("stage.usda", "--resolution", "16x8", "--spp", 1, "--frames", "1-40")
+        first = {"asset:chair": "red.usda", "asset:map.png": "red.png"}
+        for command in (("render", "-o", "outputs/#.exr"), ("submit", "--write", "#.exr")):
+            for name, later in (("asset:chair", "green.usda"), ("asset:map.png", "green.png")):
+                with self.subTest(command[0], name=name):
+                    self.publish(first)
+                    (self.folder / "outputs/1.exr").unlink(missing_ok=True)
+                    run = self.start(*command, *frames)
+                    wait_until((self.folder / "outputs/1.exr").exists, "the first frame")
+                    self.publish({name: later}, "next")
+                    os.rename(self.folder / "next", self.folder / "catalog")
+                    self.assertIn(f"{name}: has changed since the sequence began", run.communicate()[1])
+                    self.assertEqual(run.returncode, 2)
+        self.ferry("submit", *frames[:-1], "1-3", "--write", "#.exr")
 
     def test_a_version_that_is_published_during_a_reading_shows_at_the_next(self):
         self.start_farm(1)

@@ -7,6 +7,7 @@ import sys
 from farm import ALL_AOVS, FarmTest
 from harness import FERRY, ROOT, read_exr
 from sequences import SequenceTest
+from test_light_cache import two_rooms
 from test_verify import swap_tiles
 
 sys.path.append(str(ROOT / "python"))
@@ -85,6 +86,18 @@ class Frames(CachedFarmTest):
             caches.append(self.status(stats["job"]).get("light_cache", {}).get("id"))
         self.assertEqual([cache is not None for cache in caches], [False, False, True, True, False])
         self.assertNotEqual(caches[2], caches[3])
+
+    def test_a_relit_path_passes_over_the_cells_that_its_own_cache_bars(self):
+        """A draft leaves whole trails. Then the darker of two rooms changes, and with it the paths that are traced to their ends."""
+        self.start_farm(1, memory="512MB", replicas="on")
+        scene, shot = two_rooms(30, dim=1, gap=0.02)
+        self.ferry("bake", scene.write(self.folder), "-o", "baked")
+        self.ferry("push", "baked", "--name", "harbor")
+        for samples, *stops in (8, 0, 0), (12, 0, -12), (12, -12, 0):
+            lights = [light | {"exposure": own} for light, own in zip(shot["lights"], stops, strict=True)]
+            text = json.dumps(shot | {"lights": lights, "fog": {"density": 0.1}}, default=lambda array: array.tolist())
+            stats = self.assert_exact("--shot", self.write("lit.json", text), *CROP, "--spp", samples)
+            self.assertEqual(stats["reused_rays"] > 0, samples > 8)
 
     def test_python_sees_the_training_and_a_pause_keeps_it(self):
         self.start_with_harbor(2)

@@ -27,6 +27,8 @@ def swap_tiles(data_dir, a, b):
     tile_store.cpp describes the files."""
     for path in pathlib.Path(data_dir, "tiles").iterdir():
         data = bytearray(path.read_bytes())
+        if not data:
+            continue  # The worker was killed as it made this file.
         (count,) = struct.unpack_from("<Q", data)
         head_end = 8 + 24 * count
         state = head_end + 8

@@ -3,7 +3,9 @@
 import json
 import stat
 
-from harness import read_exr
+import numpy as np
+
+from harness import read_exr, write_exr
 from local_farm import wait_until
 from sequences import PATTERN, SMALL, SequenceTest, write_walk
 
@@ -153,6 +155,25 @@ class Control(SequenceTest):
 
 
 class Refusals(SequenceTest):
+    def test_a_later_frame_whose_sky_fits_in_no_worker_is_refused(self):
+        self.start_writing_farm(2, memory="64MB")
+        for name, height in (("small.exr", 8), ("large.exr", 1024)):
+            write_exr(self.folder / name, dict.fromkeys("RGB", np.ones((height, 2 * height), np.float32)))
+        sky = {"type": "environment", "image": {"keys": {"1": "small.exr", "2": "large.exr"}}}
+        shot = self.write("skies.json", json.dumps({"lights": [sky]}))
+        order = (self.still, "--time", 0, "--shot", shot, *SMALL, "--frames", "1-2", "--write", PATTERN)
+        self.assertIn("on every worker", self.ferry("submit", *order, "--detach", expect=2).stderr)
+
+    def test_a_later_frame_that_the_farm_could_never_hold_is_refused(self):
+        self.start_writing_farm(2)
+        self.give_coordinators("--image-space", "20MB")
+        shot = self.write("grows.json", json.dumps({"resolution": {"keys": {"1": [16, 16], "2": [4000, 4000]}}}))
+        order = (self.still, "--time", 0, "--shot", shot, "--spp", 1, "--frames", "1-2", "--write", PATTERN)
+        result = self.ferry("submit", *order, "--detach", expect=None)
+        with self.known_bug("later-frame-that-cannot-fit-waits-for-ever", saying="0 != 2"):
+            self.assertEqual(result.returncode, 2)
+        self.await_status(int(result.stdout), lambda s: "the farm keeps 20.0 MB at most" in s["reason"], "the reason")
+
     def test_a_bad_pattern_or_path_exits_2_and_nothing_is_traced_or_written(self):
         self.start_farm(2)
         frames = ("submit", self.walk, *SMALL, "--frames", "1-3", "--write")

@@ -119,3 +119,23 @@ class OnAFarm(FarmTest):
             shot = {"lights": lights, "bounces": bounces, "fog": {"density": fog}, "resolution": [64, 36], "spp": 8}
             frame = ("baked", "--shot", self.write("shot.json", json.dumps(shot)), "--aovs", "light_groups")
             self.assert_farm_renders(frame, self.reference(*frame))
+
+
+class InvisibleInPbrt(UsdTest):
+    """pbrt's light with an alpha of zero is sampled, and no ray meets it."""
+
+    def brightness(self, floor, alpha, shape='"disk" "float radius" 2', eye=1):
+        view = f'LookAt 0 0 {eye} 0 0 0 0 1 0 Camera "perspective" "float fov" 1 WorldBegin'
+        light = f'AttributeBegin Translate 0 0 2 Rotate 180 1 0 0 AreaLightSource "diffuse" Shape {shape} "float alpha" {alpha} AttributeEnd'
+        scene = self.write("scene.pbrt", f'{view} {light} Material {floor} Shape "disk" "float radius" 9')
+        return self.render(scene, bounces=1, spp=16).rgb.mean()
+
+    def test_it_lights_a_floor_that_is_seen_through_it(self):
+        for shape, share in (('"disk" "float radius" 2', 0.5), ('"sphere" "float radius" 1', 0.25)):
+            self.assertAlmostEqual(self.brightness('"diffuse"', 0, shape, eye=5), 0.5 * share, delta=0.002)
+
+    def test_it_makes_a_rough_highlight_and_is_in_no_mirror(self):
+        rough, smooth = (f'"conductor" "float roughness" {roughness}' for roughness in (0.3, 0))
+        self.assertAlmostEqual(self.brightness(rough, 0) / self.brightness(rough, 1), 1, delta=0.02)
+        self.assertGreater(self.brightness(smooth, 1), 0.5)
+        self.assertEqual(self.brightness(smooth, 0), 0)

@@ -38,6 +38,18 @@ def room(*more):
     return scene
 
 
+def two_rooms(angle, dim=0, gap=0):
+    """The camera stands in a thin wall's plane. The room on its right has that share of the light of the one on its left."""
+    turn = translate(0.013, 0, 0) @ rotate(angle, 0, 1, 0)
+    scene = Gltf().add(cube().inside_out(), lambert(0.8), turn).add(square(), lambert(0.8), turn @ translate(0, gap, 0) @ rotate(90, 0, 0, 1))
+    shares = {-0.5: 1} | ({0.5: dim} if dim else {})
+    lights = [
+        LAMP | {"center": (turn @ [x, 0.6, 0.2, 1])[:3], "radiance": share * numpy.array(LAMP["radiance"])}
+        for x, share in shares.items()
+    ]
+    return scene, {"camera": camera((0, 0, 0.9), (0, 0, -1), where=turn, orthographic_height=1.3), "lights": lights}
+
+
 def layer(image, name):
     return numpy.stack([image[f"{name}.{letter}"] for letter in "RGB"], -1)
 
@@ -72,6 +84,13 @@ class KeepsTheLight(CacheTest):
         image, rays = self.traced(scene, lights=[], spp=16, **CACHED)
         assert_allclose(image.rgb.mean((0, 1)), sum(numpy.array([0.8, 0.5, 0.1]) ** n for n in range(9)), rtol=0.005)
         self.assertLess(rays, 4.5)
+
+    def test_a_path_that_finds_no_cell_gains_no_bounce(self):
+        """So small a training leaves many places without a cell."""
+        scene = Gltf().add(cube().inside_out(), lambert(0.95, 1))
+        image, rays = self.traced(scene, lights=[], spp=16, bounces=4, **CACHED | {"light_cache_paths": 1 << 10})
+        assert_allclose(image.rgb.mean(dtype=float), sum(0.95**n for n in range(5)), rtol=0.01)
+        self.assertLess(rays, 0.8 * self.traced(scene, lights=[], spp=1, bounces=4)[1])
 
     def test_a_room_has_less_noise_for_fewer_rays(self):
         self.assert_like_plain(room(), most_rays=0.4)
@@ -126,20 +145,9 @@ class KeepsTheLight(CacheTest):
 
 
 class Walls(CacheTest):
-    def two_rooms(self, angle, dim=0, gap=0):
-        """The camera stands in a thin wall's plane. The room on its right has that share of the light of the one on its left."""
-        turn = translate(0.013, 0, 0) @ rotate(angle, 0, 1, 0)
-        scene = Gltf().add(cube().inside_out(), lambert(0.8), turn).add(square(), lambert(0.8), turn @ translate(0, gap, 0) @ rotate(90, 0, 0, 1))
-        shares = {-0.5: 1} | ({0.5: dim} if dim else {})
-        lights = [
-            LAMP | {"center": (turn @ [x, 0.6, 0.2, 1])[:3], "radiance": share * numpy.array(LAMP["radiance"])}
-            for x, share in shares.items()
-        ]
-        return scene, {"camera": camera((0, 0, 0.9), (0, 0, -1), where=turn, orthographic_height=1.3), "lights": lights}
-
     def test_a_dim_room_keeps_its_light_beside_a_bright_one(self):
         for angle, dim in (0, 1 / 8), (0, 1 / 200), (30, 1 / 30), (30, 1 / 1000):
-            scene, shot = self.two_rooms(angle, dim)
+            scene, shot = two_rooms(angle, dim)
             with self.subTest(angle=angle, dim=dim):
                 alone = shot | {"lights": shot["lights"][1:]}
                 plain = self.image(scene, spp=128, **alone).luminance[:, 26:]
@@ -147,14 +155,14 @@ class Walls(CacheTest):
                 assert_allclose(cached.mean(), plain.mean(), rtol=0.03)
 
     def test_a_room_keeps_the_light_that_comes_under_its_door(self):
-        scene, shot = self.two_rooms(0, gap=0.02)
+        scene, shot = two_rooms(0, gap=0.02)
         plain = self.image(scene, spp=256, **shot).luminance[:, 26:]
         cached = self.image(scene, spp=256, **shot | CACHED | {"light_cache_paths": 1 << 18}).luminance[:, 26:]
         assert_allclose(cached.mean(), plain.mean(), rtol=0.1)
 
     def test_no_light_leaks_through_a_thin_wall(self):
         for angle, paths in (0, 1 << 18), (30, 1 << 18), (12, 1 << 14):
-            scene, shot = self.two_rooms(angle)
+            scene, shot = two_rooms(angle)
             with self.subTest(angle=angle):
                 image, rays = self.traced(scene, spp=64, **shot | CACHED | {"light_cache_paths": paths})
                 lit, dark = image.luminance[:, :22], image.luminance[:, 26:]
@@ -162,7 +170,7 @@ class Walls(CacheTest):
                 self.assertLess(rays, 6)
 
     def test_a_sealed_room_is_black_behind_a_pleated_wall(self):
-        _, shot = self.two_rooms(63)
+        _, shot = two_rooms(63)
         turn = translate(0.013, 0, 0) @ rotate(63, 0, 1, 0)
         pleats = grid(42, lambda u, v: (0.06 * (numpy.rint(42 * v) % 2 - 0.5), 2.1 * u - 1.05, 2.1 * v - 1.05))
         scene = Gltf().add(cube().inside_out(), lambert(0.8), turn).add(pleats, lambert(0.8), turn)
@@ -170,8 +178,7 @@ class Walls(CacheTest):
         image = self.image(scene, spp=64, **shot | CACHED | {"light_cache_paths": 1 << 18})
         lit, dark = image.luminance[:, :22], image.luminance[:, 26:]
         self.assertLess(dark.mean(), 1e-4 * lit.mean())
-        with self.known_bug("light-cache-leaks-faintly-behind-a-pleated-wall"):
-            self.assertEqual(dark.max(), 0)
+        self.assertEqual(dark.max(), 0)
 
     def test_a_moving_camera_does_not_flicker(self):
         """It slides past a plain wall. Each frame's mean is held against that of a plain frame."""

@@ -77,6 +77,14 @@ class Blockers(FloorTest):
                     found = self.irradiance(self.floor(), light | {"blockers": [box | {"inverted": inverted}]}, spp=8)
                     self.assert_exact(found, plain * (1 - 0.6 * cover))
 
+    def test_a_range_goes_by_the_distance_from_each_point_of_the_light(self):
+        fade = {"shape": "range", "radius": 1.1, "edge": 0.6}
+        distances = numpy.linalg.norm(floor_points() - LAMP, axis=-1)
+        self.assert_exact(self.irradiance(self.floor(), SPOT | {"blockers": [fade]}), 7 * from_point(LAMP) * soft(distances - 1.1, 0.6), 1e-3)
+        # The part of the panel that is within 2 units lies within 60 degrees of the zenith.
+        found = self.irradiance(self.floor(), PANEL | {"blockers": [{"shape": "range", "radius": 2, "inverted": True}]}, spp=256)
+        self.assertAlmostEqual(found.mean() / numpy.pi, 0.75, delta=0.005)
+
     def test_a_card_casts_the_shadow_of_a_real_one_in_fog_too(self):
         real = self.floor().add(square(), lambert(0), translate(*LEVEL["center"]) @ scale(0.5, 1, 0.3))
         shot = {"spp": 64, "fog": {"density": 0.5, "height": 0.6}}
@@ -127,4 +135,5 @@ class OnAFarm(SharedFarmTest, FloorTest):
         self.ferry("bake", self.floor().write(self.folder), "-o", "floor")
         view = {"camera": camera((0, 0.5, 2), (0, 0, 0)), "resolution": (32, 32), "spp": 4}
         edits = ({}, {"barn_doors": [60, 20, 45, 70], "blockers": [LEVEL | {"shape": "card", "edge": 0.2}]})
+        edits += ({"blockers": [{"shape": "range", "radius": 1, "edge": 1}]},)
         self.assert_edits_reuse_hits("floor", [view | {"lights": [PANEL | keys, SPOT | keys]} for keys in edits])

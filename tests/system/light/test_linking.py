@@ -251,6 +251,14 @@ class Patterns(MadeSceneTest):
         self.assertEqual([self.alpha(name) for name in (long_name, "/hero/*")], [0, 1])
         self.assert_refused("does not list by name", objects=[{"name": "/set/*"}])
 
+    def test_a_group_or_a_misspelt_name_beyond_the_list_is_refused(self):
+        deep = "/a/" + "b" * 130
+        self.bake("/zoo/zebra", f"{deep}/c", *(f"/midge{i}" for i in range(8200)))
+        self.assertEqual([self.alpha(name) for name in ("/zoo/zebra", f"{deep}/c")], [0, 1])
+        for name in ("/zoo", "/zoo/zebar", deep):
+            self.assert_refused(f'"{name[:80]}" in "objects"', objects=[{"name": name, "visible": False}])
+        self.assert_refused('"/zoo" in "illuminates"', lights=[{"type": "environment", "illuminates": ["!/zoo"]}])
+
 
 def crowd(with_ghosts):
     """Loose meshes, instances of a small prototype, and instances of one that the bake cuts."""

@@ -46,6 +46,15 @@ class ReleasedScenes(FarmTest):
                     numpy.testing.assert_allclose(in_blocks(image[name]), in_blocks(recorded), rtol=0.04, atol=0.01)
                     numpy.testing.assert_allclose(image[name].mean(), recorded.mean(), rtol=0.005)
 
+    def test_their_materials_have_a_cryptomatte_and_their_assets_are_refused(self):
+        for shot in SHOTS:
+            with self.subTest(shot=shot):
+                frame = (scene_of(shot), "--shot", shot, "--spp", 2, "--aovs")
+                image = read_exr(self.folder / self.reference(*frame, "cryptomatte_material"))
+                listed = {0, *(int(one, 16) for one in json.loads(image.attributes["cryptomatte/be359d6/manifest"]).values())}
+                self.assertLessEqual(set(numpy.unique(image["CryptoMaterial00.R"].view(numpy.uint32))), listed)
+                self.assert_fails(["render", *frame, "cryptomatte_asset", "-o", "x.exr"], "cryptomatte_asset")
+
     def test_a_farm_takes_them_and_its_workers_share_them(self):
         for replicas in ("off", "on"):
             self.start_farm(3, memory="96MB", replicas=replicas)

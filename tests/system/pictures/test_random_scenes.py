@@ -7,6 +7,7 @@ every third a USD stage. Every third case is rendered once more, with a light ca
 import os
 
 import numpy
+from deep_images import assert_flattens_to_alpha
 from farm import FarmTest
 from harness import WHEELS, read_exr
 from made_scenes import MadeSceneTest
@@ -38,6 +39,9 @@ class RandomSceneTest(FarmTest, MadeSceneTest):
                 shot = ("--shot", self.write_shot(**with_light_cache(scene.shot, cache)))
                 self.ferry("render", scene.source, *shot, "--threads", 1, "--no-merged-tree", "-o", "reference.exr")
                 self.ferry("bake", scene.source, "-o", "cut", "--region-size", f"{4 << seed % 3}KB", "--threads", 2)
+                self.is_deep = "deep" in scene.shot["aovs"]
+                if self.is_deep:
+                    assert_flattens_to_alpha(self.folder / "reference.exr")
                 check(scene, shot)
 
     def assert_same_bits(self, name, rows=slice(None), columns=slice(None)):
@@ -47,6 +51,8 @@ class RandomSceneTest(FarmTest, MadeSceneTest):
             self.assertTrue(numpy.isfinite(values).all(), channel)
             numpy.testing.assert_array_equal(values.view("u4"), reference[channel][rows, columns].view("u4"), channel)
         self.assertGreaterEqual(image.rgb.min(), 0)
+        if self.is_deep and image.window == reference.window:
+            self.assert_same_image(name.replace(".exr", ".deep.exr"), "reference.deep.exr")
 
 
 class OnOneMachine(RandomSceneTest):

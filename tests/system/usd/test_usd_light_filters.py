@@ -1,5 +1,7 @@
 """Other renderers' light filters, by where they leave a wall dark."""
 
+import json
+
 import numpy
 
 from test_usd_lights import WALL, LightTest, inputs, placed
@@ -63,6 +65,15 @@ class Filters(LightTest):
         copies = [prim("Xform", f"copy{x}", at(x, 2, 0), metadata="instanceable = true\nreferences = </rig>") for x in (2, 6)]
         lights = self.shot(self.stage(*WALL, rig, *copies))["lights"]
         self.assertEqual([light["blockers"][0]["center"] for light in lights], [[2, 2, 2], [6, 2, 2]])
+
+    def test_a_shot_is_told_if_its_blockers_drop_those_of_the_stage(self):
+        stage = self.stage(*WALL, lamp(FILTERED), renderman("Barn", at(4, 2, 2), radius=0))
+        [light] = self.shot(stage)["lights"]
+        flag = {"center": [0, 0, 1]}
+        for key, blockers, warns in ((light["name"], [flag], True), ("*", [flag], True), ("*", [*light["blockers"], flag], False), ("*", [], False)):
+            shot = self.write("flag.json", json.dumps({"lights": {key: {"blockers": blockers}}, "resolution": [2, 2], "spp": 1}))
+            said = self.ferry("render", stage, "--shot", shot, "-o", "out.exr").stderr
+            self.assertEqual(f'those that the light "{light["name"]}" had' in said, warns, (blockers, said))
 
     def test_a_multiplier(self):
         gel = renderman("IntMult", intensity=1.5, exposure=1, tint=(1, 0.5, 0), density=0.5)

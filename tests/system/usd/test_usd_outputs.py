@@ -65,7 +65,7 @@ class Outputs(CameraTest):
                 others = prim("Camera", "other"), variable("n", "N")
                 stage = self.with_products(["first", "second"], product("first", []), product("second", ["n"], wish), *others)
                 self.assert_fails(["shot", stage], "/second", mention, f"--allow {kind}")
-                self.assertEqual(self.shot(stage, "--allow", kind)["aovs"], [])
+                self.assertEqual(self.shot(stage, "--allow", kind)["aovs"], ["deep"] if kind == "deep-images" else [])
 
     def test_a_variable_is_known_by_its_source(self):
         known = {

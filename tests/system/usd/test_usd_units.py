@@ -180,6 +180,7 @@ class Studio(UnitTest):
             "skeleton": prim("SkelRoot", "it", bones, square("skin", 0, 0, skin).replace(BINDS, SKEL), metadata=SKEL),
             "instancer": prim("PointInstancer", "it", "rel prototypes = </classes/rock>\nint[] protoIndices = [0]\npoint3f[] positions = [(0, 0, 0)]"),
             "light": prim("SphereLight", "it", "uniform bool collection:lightLink:includeRoot = 0\nrel collection:lightLink:includes = </sets.collection:lit>"),
+            "arnolds_shader": square("it", 0, 0, bound("/looks/ramped")),
             "levels": prim("Xform", "it", *(prim("Cube", f"level{n}") for n in range(self.value("levels") % 2, 3)), metadata='apiSchemas = ["LODRootAPI"]'),
         }
 
@@ -204,6 +205,8 @@ class Studio(UnitTest):
 
         image = shader("map", "UsdUVTexture", "asset file = @./map.png@", f"float4 scale = ({1 + v('node elsewhere')}, 1, 1, 1)")
         paint = material("paint", "UsdPreviewSurface", f"float roughness = {1 / (1 + v('material'))}", "color3f diffuseColor <- map.rgb").replace("../map", "/nodes/map")
+        keys = f"float[] value = [0, {1 / (1 + v('key of a ramp'))}]", "int[] interpolation = [1, 1]", 'token type = "u"'
+        ramped = material("ramped", "arnold:lambert", "float Kd <- ramp.out", nodes=[shader("ramp", "arnold:ramp_float", *keys)])
         document = prim("", "document", metadata="references = @./brass.mtlx@</MaterialX>")
         members = ["</one/collection/it/member>", "</two/collection/it/member>"][v("collection") % 2]
         pose = f'uniform token[] joints = ["hip"]\nfloat3[] translations = [({v("pose")}, 0, 0)]\nquatf[] rotations = [(1, 0, 0, 0)]\nhalf3[] scales = [(1, 1, 1)]'
@@ -218,7 +221,7 @@ class Studio(UnitTest):
             "shared.usda",
             prim("", "classes", *classes, specifier="class"),
             prim("", "foliage", tint(v("class of a prototype's part")), specifier="class"),
-            prim("Scope", "looks", paint, glowing("glow", (1 + v("collection's material"), 0, 0)), document),
+            prim("Scope", "looks", paint, ramped, glowing("glow", (1 + v("collection's material"), 0, 0)), document),
             prim("NodeGraph", "nodes", image),
             prim("Scope", "library", metadata="payload = @./library.usda@</library>"),
             prim("Scope", "motions", prim("SkelAnimation", "walk", pose)),

@@ -113,7 +113,7 @@ class Options(VariablesTest):
         self.assertEqual(self.aovs("ray:pixelsamples", f"""{KARMA} = '["minmax",{{"mode":"max"}}]'""", kind="intrinsic"), [])
 
     def test_the_stock_layers_that_ferry_lacks(self):
-        for source, kind, *body in (("__materialname", "primvar", CRYPTOMATTE), ("N", "raw", CRYPTOMATTE), ("ray:P", "raw"), ("volume_opacity", "raw")):
+        for source, kind, *body in (("asset_name", "primvar", CRYPTOMATTE), ("N", "raw", CRYPTOMATTE), ("ray:P", "raw"), ("volume_opacity", "raw")):
             with self.subTest(source):
                 self.assert_fails(["shot", self.asking(source, *body, kind=kind)], "/v", source, "outputs")
 
@@ -159,4 +159,6 @@ class Options(VariablesTest):
         ):
             with self.subTest(wish):
                 self.assert_fails(["shot", with_second(wish)], "/second", wish.split()[1], "outputs")
-        self.assert_fails(["shot", with_second('string arnold:driver = "driver_deepexr"')], "/second", "deep-images")
+        deep = 'string arnold:driver = "driver_deepexr"'
+        self.assertEqual(self.shot(with_second(deep, "float arnold:driver_deepexr:alpha_tolerance = 0.01"))["aovs"], ["deep"])
+        self.assert_fails(["shot", with_second(deep, "bool karma:global:disable_lighting = 1")], "/second", "disable_lighting")

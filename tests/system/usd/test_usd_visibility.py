@@ -108,16 +108,15 @@ class Primvars(UsdTest):
         self.assert_row(self.seen(red("a", 0), red("hollow", 1, "int[] holeIndices = [0]", NO_SHADOW)), [RED, GREEN])
 
     def test_what_has_no_key_is_refused(self):
-        for text in ("bool primvars:arnold:receive_shadows = 0", 'string primvars:karma:object:holdoutmode = "Background"'):
+        for text in ("bool primvars:arnold:receive_shadows = 0", "int primvars:ri:attributes:trace:holdout = 1"):
             stage = self.stage(square("card", 0, 0, text))
             self.assert_fails(["render", stage, "-o", "no.exr"], "--allow visibility")
 
-    def test_so_are_a_renderers_own_links_and_mesh_lights_and_what_varies_over_a_mesh(self):
+    def test_so_are_a_renderers_own_links_and_what_varies_over_a_mesh(self):
         cases = {
             "bool primvars:arnold:use_light_group = 1": "visibility",
             'string primvars:ri:attributes:lighting:excludesubset = "key"': "visibility",
             'int[] primvars:arnold:visibility:camera = [0, 1, 0, 0] (interpolation = "vertex")': "visibility",
-            "bool primvars:arnold:light = 1\nuchar primvars:arnold:visibility = 0": "lights",
         }
         for text, kind in cases.items():
             with self.subTest(text):

@@ -1,5 +1,5 @@
-// `view_key` and `terms_of_trails` each list by hand what an edit of the lights may change, and
-// KeptSurfaces what lighting reads. Here they meet every key of a shot, in a scene that shows each.
+// relit_keys.h says by hand what an edit of the lights may change, and KeptSurfaces what lighting
+// reads. Here they meet every key of a shot, in a scene that shows each.
 
 #include <gtest/gtest.h>
 

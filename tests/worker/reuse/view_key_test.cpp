@@ -2,7 +2,10 @@
 
 #include <gtest/gtest.h>
 
+#include "protocol/probe/probe_scene.h"
 #include "shading/shot/shot_json.h"
+#include "support/shot_keys.h"
+#include "worker/reuse/relit_keys.h"
 
 namespace ferry {
 namespace {
@@ -40,6 +43,29 @@ TEST(ViewKey, ChangesWithWhatARayCanMeet) {
 TEST(ViewKey, ChangesIfASetOfBlockersGetsAnotherNumber) {
   EXPECT_NE(key_with(suns_shadowed_by("a", "b")), key_with(suns_shadowed_by("b", "a")));
   EXPECT_NE(key_with(suns_shadowed_by("a", "b")), key_with(suns_shadowed_by("a", "c")));
+}
+
+// So a key that is added to a shot, or to any kind of light, is safe with no further edit.
+TEST(ViewKey, ChangesWithEachKeyOfALightThatHasNoRow) {
+  const Light light{.source = AreaLight{.shape = DiskShape{.radius = 7}}, .shadowed_by = {{"a"}}};
+  std::vector<std::string_view> rows;
+  for (const RelitKey& key : relit_keys::kOfLight) rows.push_back(key.name);
+  EXPECT_EQ(to_json_without(light, rows), R"({"shadowed_by": ["a"]})");
+  std::erase(rows, "radius");
+  EXPECT_EQ(to_json_without(light, rows), R"({"radius": 7, "shadowed_by": ["a"]})");
+}
+
+TEST(ViewKey, HasRowsOnlyForKeysThatAShotHas) {
+  std::set<std::string> names = {"type"};
+  for (Shot shot : ProbeScene().shots) {
+    testing::for_each_key(shot, "", [&](const testing::ShotKey& key) {
+      names.insert(key.name.substr(0, key.name.find('.')));
+      names.insert(key.name.substr(key.name.rfind('.') + 1));
+    });
+  }
+  for (const std::span<const RelitKey> keys : relit_keys::kAll) {
+    for (const RelitKey& key : keys) EXPECT_TRUE(names.contains(std::string(key.name))) << key.name;
+  }
 }
 
 }  // namespace

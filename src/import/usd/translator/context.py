@@ -33,6 +33,7 @@ class Context:
         self.shutter = lambda: Shutter(stage.time.GetValue())
         self.request = request
         self.renders_in_acescg = False
+        self.layers: tuple[str, ...] = ()  # To bake: see shot/baked_layers.py.
         self.before_naming: Callable[[Iterable[object]], None] = lambda _: None
         self.waiting_refusals: list[tuple[str, Refusal]] = []
         self._read: set[Sdf.Path] | None = None

@@ -43,6 +43,7 @@ class Findings:
     passed_by: PassedBy = field(default_factory=PassedBy)
     spare_cameras: set[str] = field(default_factory=set)  # Those that the walk passes by, and hidden prims that may hold some.
     subjects: set[str] = field(default_factory=set)  # All that the shown prims are, in the words of controls/idle.py.
+    layers: set[str] = field(default_factory=set)  # Those of the baked primvars that some prim has. See shot/baked_layers.py.
     depths: set[tuple[str, int]] = field(default_factory=set)  # A key of the shot, and what some shape asks of it. See shot/own_depths.py.
     variants: set[tuple[str, str]] = field(default_factory=set)  # The text of a `--variant`, and a variant that its set offers.
     claims: dict[Claim, Name] = field(default_factory=dict)  # The names that were used, in order. See composition/names.py.

@@ -21,6 +21,7 @@ from geometry.primvars import Primvars
 from geometry.shapes import SHAPES, read_shape
 from geometry.spheres import read_spheres
 from items import IN_PLACE, ONE_COPY, Copies, Surface, judging, within
+from shot.baked_layers import ASSETS, INSTANCES, asset_of
 from shot.lights import Light, require_few_lights, require_room_for_lights
 from shot.linking import Nest, Object
 from shot.visibility import Visibility
@@ -76,6 +77,8 @@ class ItemWriter:
         path, (name, values) = item.prim.GetPath(), _object_of(item, space, part)
         flags = {"is_animated": True} if is_animated(self._context, item.prim, item.scope) else {}
         if space is self.world:
+            if ASSETS in self._context.layers and name not in self.objects:
+                self._stream.write("asset", place=name, asset=asset_of(item.prim))
             known = self.objects.setdefault(name, Object(str(path), values, {}))
             known.nest.update(_nest_of(item, part))
             if libraries := _libraries_of(item):
@@ -153,6 +156,8 @@ class ItemWriter:
                 key, fields = (part[1] if part else prototype).key, self._fields_for(copies, space, part)
                 if transforms.shape[1] > 1 and self._context.shutter().drifts:
                     fields["drifts"] = True
+                if INSTANCES in self._context.layers and space is self.world and copies.root and batch.ids is not None:
+                    fields |= {"instancer": str(copies.prim.GetPath()), "ids": batch.ids.astype(numpy.int64)}
                 self._stream.write("instances", prototype=key, key_count=transforms.shape[1], transforms=transforms[..., :3], **fields, **numbers)
             numbers = {name: number + len(transforms) for name, number in numbers.items()}
             require_few_lights(len(space.lights) + len(transforms) * len(prototype.lights))

@@ -6,8 +6,9 @@ from collections.abc import Iterable
 from typing import Any
 
 import numpy
-from pxr import Sdf, Usd, UsdGeom, UsdLux
+from pxr import Sdf, Usd, UsdGeom
 
+from composition.prim_types import is_light
 from composition.traversal import Scope
 from context import Context
 from geometry.movers import Batch
@@ -44,7 +45,7 @@ class Copies:
 
 def judging(context: Context, prim: Usd.Prim, is_hidden: bool) -> contextlib.AbstractContextManager[None]:
     """Nothing is refused of a shape that is hidden from every ray, unless it is a light, which shines all the same."""
-    is_unseen = is_hidden and prim.IsA(UsdGeom.Gprim) and not prim.HasAPI(UsdLux.LightAPI)
+    is_unseen = is_hidden and prim.IsA(UsdGeom.Gprim) and not is_light(prim)
     return context.stream.unseen() if is_unseen else contextlib.nullcontext()
 
 

@@ -34,7 +34,7 @@ from shading.color_spaces import inherited_space
 from shading.looks import Looks
 from shot.light_motion import own_stretch
 from shot.lights import read_light, require_few_lights
-from shot.visibility import Visibility, alike_instances
+from shot.visibility import SHADOW_MATTE, Visibility, alike_instances
 from space import Space
 from stream import StageError, blaming, digest
 
@@ -72,7 +72,7 @@ class SceneWriter(ItemWriter):
             items = []
             if self._traversal.draws(prim, scope):
                 with judging(self._context, prim, scope.visibility.hides_from_all):
-                    items += self._checked_items(prim, self._posed(prim, scope))
+                    items += map(self._as_catcher, self._checked_items(prim, self._posed(prim, scope)))
             if prim.IsInstance() and not prim.IsA(UsdGeom.PointInstancer):
                 items += [Copies(prim, *piece) for piece in self._native_prototype(prim, scope).pieces(scope)]
         if items and is_projective(scope.transform):
@@ -81,6 +81,16 @@ class SceneWriter(ItemWriter):
         if items and scope.is_reset:
             self._particular.add_reset(scope)
         return items
+
+    def _as_catcher(self, item: Surface | Copies) -> Surface | Copies:
+        """It is a shadow catcher if its material says so."""
+        catching = {look.catches_shadows for look in item.looks}
+        if len(catching) > 1:
+            self._context.unsupported(item.prim, "visibility", "only some of its faces have a shadow_matte, so it is drawn as any object")
+        if catching != {True}:
+            return item
+        visibility = item.scope.visibility.given({SHADOW_MATTE: True}, item.prim.GetPath())
+        return dataclasses.replace(item, scope=item.scope.but(visibility=visibility))
 
     def _posed(self, prim, scope):
         """The scope of a prim that a skeleton moves as a whole."""

@@ -14,7 +14,7 @@ from pxr import Tf
 from findings import Notebook
 
 # A memo has these. The others come from its findings, or are of units that get none.
-KINDS_OF_MEMOS = {"material", "instance_table", "mesh", "curves", "stub", "volume", "instances", "roster"}
+KINDS_OF_MEMOS = {"material", "instance_table", "mesh", "curves", "stub", "volume", "instances", "asset", "roster"}
 
 FAULTS_OF_VALUES = (
     Tf.ErrorException,

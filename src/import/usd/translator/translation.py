@@ -15,6 +15,7 @@ from sharing.crew import read_world
 from sharing.keys import UnitKeys
 from sharing.memos import Memos
 from sharing.scribe import Scribe
+from shot.baked_layers import layers_to_bake, report_empty_layers
 from shot.camera import Framing
 from shot.early_shutter import EarlyShutter
 from shot.lasting_names import give_lasting_names
@@ -50,13 +51,14 @@ def translate(request, stream):
     passes = chosen_passes(context)
     settings = passes[0].settings
     context.renders_in_acescg = settings.shot_keys.get("color_space") == "acescg"
+    context.layers = layers_to_bake([*request.layers, *(source for one in passes for source in one.settings.layers_to_bake)])
     framing = Framing(context, request.camera, settings.purposes)
     context.shutter = EarlyShutter(context, settings)
     context.before_naming = Namesakes(context, settings)
 
     traversal = Traversal(context, settings.purposes)
     writer = SceneWriter(context, traversal, settings.binding_purposes)
-    keys = UnitKeys(context, [sorted(settings.purposes), settings.binding_purposes, context.renders_in_acescg])
+    keys = UnitKeys(context, [sorted(settings.purposes), settings.binding_purposes, context.renders_in_acescg, *context.layers])
     world = World(context, traversal, writer, framing, Roster(context, settings), keys, _memos_for(context, keys))
     read_world(world)
     if request.fetches:
@@ -81,6 +83,7 @@ def _write_shots(world: World, passes: list[Pass]) -> None:
     for settings, framing in framings.items():
         settings.warn_of_empty_groups(lights)
         shots[settings] = settings.shot_keys | framing.shot_keys()
+    report_empty_layers(context)
     materials = list(context.findings.overrides.values())
     objects = object_settings(context, {name: one.visibility for name, one in writer.objects.items()})
     with blaming("its render settings"):
@@ -124,4 +127,4 @@ def _write_shots(world: World, passes: list[Pass]) -> None:
     if lists:
         stage.check_files()  # An expression may have loaded payloads.
     counts = {"units": world.memos.units, "units_read": world.memos.units - world.memos.replayed} if world.memos else {}
-    context.stream.write("shot", **first, later_passes=later, files=files, is_animated=stage.is_animated, **counts)
+    context.stream.write("shot", **first, later_passes=later, files=files, layers=context.layers, is_animated=stage.is_animated, **counts)

@@ -8,7 +8,7 @@ import {add, length, normalize, rounded, scale, subtract} from './vectors.js';
 
 const DOORS = ['Left', 'Right', 'Top', 'Bottom'];
 const WITH_DOORS = ['spot', 'sphere', 'disk', 'rectangle', 'mesh'];
-const SHAPES = {box: 'Box', card: 'Card', window: 'Window'};
+const SHAPES = {box: 'Box', card: 'Card', window: 'Window', range: 'Range'};
 const OPEN = DOORS.map(() => 90);
 const USUAL = {size: [1, 1, 1], rotation: [0, 0, 0]};
 const SIZE_OVER_DISTANCE = 0.15;
@@ -101,20 +101,21 @@ export function blockerControls(light, subject, pick) {
     const unit = usualSize(center);
     const ofLength = (value) => ({min: 0, max: 3, step: 0.01, place: Math.cbrt(value / unit),
       text: short(value), scale: (place) => short(unit * place ** 3)});
-    const sides = ['Width', 'Height', 'Depth'].slice(0, shape === 'box' ? 3 : 2);
+    const isPlaced = shape !== 'range';
+    const sides = ['Width', 'Height', 'Depth'].slice(0, {box: 3, range: 0}[shape] ?? 2);
     return h('div', {class: 'blocker'},
-        choice(SHAPES, shape, (chosen) => change(own({shape: chosen}))),
+        choice(SHAPES, shape, (chosen) => change(own(isPlaced ? {shape: chosen} : {shape: chosen, center}))),
         sides.map((label, axis) => axisControl(label, 'size', size, axis, ofLength(size[axis]))),
-        control('Rounding', 'radius', ofLength(radius)),
+        control(isPlaced ? 'Rounding' : 'Distance', 'radius', ofLength(radius)),
         control('Edge', 'edge', ofLength(edge)),
-        [...'xyz'].map((label, axis) => axisControl(`Turn ${label}`, 'rotation', rotation, axis,
+        [...isPlaced ? 'xyz' : ''].map((label, axis) => axisControl(`Turn ${label}`, 'rotation', rotation, axis,
             {min: -180, max: 180, step: 1, place: rotation[axis], text: `${Math.round(rotation[axis])}°`})),
         control('Density', 'density', {min: 0, max: 1, step: 0.01, place: density, text: density.toFixed(2)},
             tintInput(name('Tint'), own, tint)),
         h('div', {class: 'controls'},
             button('Invert', () => own({inverted: !blocker.inverted}), {'aria-pressed': String(Boolean(blocker.inverted))}),
             button('Move to pick', () => own({center: placedOver(target, shape, light, camera).center}),
-                {disabled: !pick?.position}),
+                {disabled: !isPlaced || !pick?.position}),
             h('button', {class: 'small', onclick: firstClickOnly(() => change(subject({blockers: stated().toSpliced(index, 1)})))},
                 'Remove')));
   };
@@ -125,5 +126,5 @@ export function blockerControls(light, subject, pick) {
     return subject({blockers: [...stated(), blocker]});
   });
   return h('details', {id: 'blockers'}, h('summary', {}, 'Blockers', light.blockers ? ` (${light.blockers.length})` : ''),
-      h('div', {}, (light.blockers ?? []).map(controls)), h('div', {class: 'controls'}, Object.keys(SHAPES).map(adding)));
+      h('div', {}, (light.blockers ?? []).map(controls)), h('div', {class: 'controls'}, ['box', 'card', 'window'].map(adding)));
 }

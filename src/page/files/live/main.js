@@ -52,7 +52,7 @@ function describeStage() {
   const {shot: {resolution, camera}, region} = session.state;
   const isAiming = view.tool === 'aim' || view.tool === 'highlight';
   const blockers = (view.light?.blockers ?? []).map(({shape, center}, index) =>
-    ({id: view.lightId, center, label: `${shape} ${index + 1}`}));
+    ({id: view.lightId, center: shape === 'range' ? undefined : center, label: `${shape} ${index + 1}`}));
   const markers = [...allLights(), ...blockers].flatMap((light) => {
     const isChosen = light.id === view.lightId;
     const at = (isChosen || isAiming) && placeOf(light) && project(camera, resolution, placeOf(light));

@@ -8,8 +8,8 @@ from collections.abc import Callable
 
 from pxr import Ar, Sdf, Usd
 
-from composition.changes import UDIM_MARK, is_searched_for, note_missing, note_tiles
-from studio.plugins import is_file
+from composition.changes import UDIM_MARK, is_searched_for, note_missing, note_resolution, note_tiles
+from studio.plugins import has_resolver, is_file
 
 FRAME_MARK = re.compile(r"\{(0\d)?frame}")  # MaterialX's, with its padding.
 FIRST_TILE = 1001
@@ -72,7 +72,10 @@ def locate_image(context, attribute):
 def with_slashes(context, asset: Sdf.AssetPath, attribute: Usd.Attribute) -> Sdf.AssetPath:
     """In the place of backslashes, which tools on Windows write, unless those lead to a file. It notes where the file is missing."""
     if asset.path and not UDIM_MARK.search(asset.path):
-        note_missing(asset.path, user := _layer_with_value(attribute, context.time).realPath)
+        layer = _layer_with_value(attribute, context.time)
+        note_missing(asset.path, user := layer.realPath)
+        if has_resolver():
+            note_resolution(Sdf.ComputeAssetPathRelativeToLayer(layer, asset.path), asset.resolvedPath)
         if is_searched_for(name := asset.path if asset.resolvedPath else asset.path.replace("\\", "/")):
             context.findings.searches.add((name, user))
         context.findings.is_fickle |= not asset.resolvedPath and "\\" not in asset.path
@@ -107,7 +110,10 @@ def _layer_with_value(attribute, time):
 
 
 def _resolve(layer, path):
-    return Ar.GetResolver().Resolve(Sdf.ComputeAssetPathRelativeToLayer(layer, path)).GetPathString()
+    identifier = Sdf.ComputeAssetPathRelativeToLayer(layer, path)
+    resolved = Ar.GetResolver().Resolve(identifier).GetPathString()
+    note_resolution(identifier, resolved)
+    return resolved
 
 
 def _tile_path(pattern: str, number: int) -> str:

@@ -30,6 +30,7 @@ _first_seen: dict[str, tuple[int, int]] = {}
 _unreported: list[dict[str, object]] = []
 _sought: set[str] = set()
 _searchers: set[str] = set()
+_resolutions: set[tuple[str, str]] = set()
 
 
 def require_unchanged(*paths: str) -> None:
@@ -48,6 +49,13 @@ def note_missing(name: str, user: str) -> None:
         if path not in _sought:
             _sought.add(path)
             _unreported.append({"path": path})
+
+
+def note_resolution(identifier: str, resolved: str) -> None:
+    """Notes the answer of a studio's resolver that was used. A later frame of a sequence must get the same one."""
+    if has_resolver() and resolved and (identifier, resolved) not in _resolutions:
+        _resolutions.add((identifier, resolved))
+        _unreported.append({"path": resolved, "asset": identifier})
 
 
 def note_searches(layers: list[Sdf.Layer]) -> None:
@@ -130,7 +138,7 @@ def note_failure(text: str) -> None:
 def report_files(stream: Stream) -> None:
     """Writes a record for each file that has been checked or noted since the last call."""
     for file in _unreported:
-        if not STRAY_BYTE.search(f"{file['path']}{file.get('ending')}"):
+        if not STRAY_BYTE.search(f"{file['path']}{file.get('ending')}{file.get('asset')}"):
             stream.write("file", **file)
     _unreported.clear()
 

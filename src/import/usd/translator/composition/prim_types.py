@@ -6,10 +6,11 @@ name, and then by what it holds.
 
 import re
 
-from pxr import Sdf, Usd, UsdGeom
+from pxr import Sdf, Usd, UsdGeom, UsdLux
 
 from composition.distinct import distinct_prims
 
+ARNOLDS_SWITCH = "primvars:arnold:light"
 WORD = re.compile(r"[A-Z]+(?![a-z])|[A-Z]?[a-z]+")
 DRAWING_WORDS = set(
     "alembic archive cloud crowd curve curves fur geo geometry groom hair implicit instancer light lights mesh "
@@ -32,6 +33,18 @@ NAMES_GEOMETRY = re.compile(r".*\.(abc|ass|bgeo(\.\w+)?|fbx|obj|ply|rib|rs|usd[a
 # The kind of refusal, by the first of these words that a type's name has.
 REFUSALS = {"nurbs": "nurbs", "alembic": "alembic", "volume": "volumes", "light": "lights", "procedural": "renderer-nodes"}
 RENDER_SCOPE = "/Render"  # By convention it holds settings alone.
+
+
+def is_arnolds_light(prim: Usd.Prim) -> bool:
+    """Whether it is a mesh that only Arnold's own primvar makes a light, at some time."""
+    switch = prim.GetAttribute(ARNOLDS_SWITCH)
+    if not switch or not prim.IsA(UsdGeom.Mesh) or prim.HasAPI(UsdLux.LightAPI) or switch.GetTypeName().isArray:
+        return False
+    return bool(switch.ValueMightBeTimeVarying() or switch.Get(Usd.TimeCode.EarliestTime()))
+
+
+def is_light(prim: Usd.Prim) -> bool:
+    return prim.HasAPI(UsdLux.LightAPI) or is_arnolds_light(prim)
 
 
 def type_of(prim):

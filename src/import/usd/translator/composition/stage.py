@@ -8,7 +8,7 @@ from collections.abc import Iterator
 from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.arcs import ArcMender
-from composition.changes import note_complaint, note_searches, report_files, require_unchanged
+from composition.changes import note_complaint, note_resolution, note_searches, report_files, require_unchanged
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
 from composition.names import Names
@@ -246,6 +246,8 @@ class Stage:
         """Of the layers that are loaded."""
         layers = [layer for layer in self.usd.GetUsedLayers() if not layer.anonymous]
         note_searches(layers)
+        for layer in layers:
+            note_resolution(Sdf.Layer.SplitIdentifier(layer.identifier)[0], layer.realPath)
         paths = sorted(layer.realPath for layer in layers)
         require_unchanged(*paths)
         for path in paths:

@@ -15,7 +15,7 @@ OF_ANY_PRIM = {
         id name dcc_name toon_id node_entry aov_indirect motion_start motion_end transform_type opaque
         subdiv_adaptive_error subdiv_adaptive_metric subdiv_adaptive_space subdiv_frustum_culling subdiv_frustum_ignore
         subdiv_frustum_padding subdiv_smooth_derivs subdiv_uv_smoothing disp_padding disp_autobump autobump_visibility*
-        light_group shadow_group light:* trace_sets ray_bias step_scale volume_padding compress grids velocity_outlier_threshold
+        light_group shadow_group trace_sets ray_bias step_scale volume_padding compress grids velocity_outlier_threshold
         resolution portal_mode aperture_rotation aperture_blade_curvature radial_distortion_type rolling_shutter_duration
         sampling_mode crypto_*
     """,

@@ -6,7 +6,9 @@ import functools
 from collections.abc import Iterable
 from typing import Any
 
-from controls.idle import IDLE, OF_UNKNOWN_CONTROLS, WAITS_FOR, Get, Test, is_close
+from controls.idle import IDLE, LIGHT, OF_UNKNOWN_CONTROLS, WAITS_FOR, Get, Test, is_close
+
+OF_A_MESH_LIGHT = "arnold:light:"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -23,9 +25,16 @@ class Rule:
         return all(self.has_value(value) or any(test(value, get) for test in self.tests) for value in values)
 
 
+def as_on_a_lamp(name: str) -> str:
+    """The name that a control of a mesh's light has on any other light."""
+    return name.replace(OF_A_MESH_LIGHT, "arnold:")
+
+
 @functools.cache
 def rules_of(name: str) -> dict[str, Rule]:
     """By the subjects that the control acts on. There are none if Ferry does not know the control."""
+    if name.startswith(OF_A_MESH_LIGHT):
+        return {LIGHT: _rule(_entries(IDLE[LIGHT], as_on_a_lamp(name)) or [])}
     return {subject: _rule(idle) for subject, table in IDLE.items() if (idle := _entries(table, name)) is not None}
 
 
@@ -43,7 +52,7 @@ def is_always_idle(name: str, value: Any) -> bool:
 
 def awaited_by(name: str) -> str | None:
     """The subject that the stage must have somewhere for the control to act, if there is one."""
-    return next((subject for subject, names in WAITS_FOR.items() if name in names.split()), None)
+    return next((subject for subject, names in WAITS_FOR.items() if as_on_a_lamp(name) in names.split()), None)
 
 
 def _entries(table: dict[str, tuple[Any, ...]], name: str) -> list[Any] | None:

@@ -4,7 +4,7 @@ from collections.abc import Collection
 
 from pxr import Sdf, Usd, UsdGeom, UsdLux
 
-from composition.prim_types import type_of
+from composition.prim_types import ARNOLDS_SWITCH, is_arnolds_light, type_of
 from composition.speeds import speeds_named
 from composition.traversal import Scope
 from context import Context
@@ -50,7 +50,8 @@ def with_blur_as_asked(context: Context, prim: Usd.Prim, scope: Scope) -> Scope:
 
 def check_gprim(context: Context, prim: Usd.Prim, scope: Scope, looks: list[Look], read: Collection[Sdf.Path]) -> None:
     """Notes what the prim is, and refuses each of its controls that is not among those that were `read`."""
-    if not prim.IsA(UsdGeom.Gprim) or scope.visibility.hides_from_all:
+    shines_for_arnold = "arnold:light" in scope.visibility.values and is_arnolds_light(prim) and context.get(prim, ARNOLDS_SWITCH)
+    if not prim.IsA(UsdGeom.Gprim) or (scope.visibility.hides_from_all and not shines_for_arnold):
         return
     subjects = [FORMS.get(type_of(prim), MESH), SHAPE, SEEN, *sorted({subject for look in looks for subject in look.subjects})]
     subjects += _motions_of(context, prim, scope)
@@ -58,7 +59,7 @@ def check_gprim(context: Context, prim: Usd.Prim, scope: Scope, looks: list[Look
     if not scope.controls:
         return
     context.findings.depths.update(depths_among({name: one for name, one in scope.controls.items() if one.reaches(prim)}))
-    if prim.HasAPI(UsdLux.LightAPI) and context.get(prim, "inputs:intensity"):
+    if shines_for_arnold or (prim.HasAPI(UsdLux.LightAPI) and context.get(prim, "inputs:intensity")):
         subjects.append(LIGHT)
     # A prototype does not know whether its instances move.
     if_carried = [one for one in (BLURRED, MOVING) if one not in subjects] if scope.prototypes and scope.blur_scale else []

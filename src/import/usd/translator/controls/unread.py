@@ -23,7 +23,7 @@ from controls.idle import (
     SETTINGS,
     VOLUME,
 )
-from controls.rules import awaited_by, is_always_idle, rule_for_any_subject, rules_of
+from controls.rules import as_on_a_lamp, awaited_by, is_always_idle, rule_for_any_subject, rules_of
 
 RENDERERS = "arnold|ri|karma|cycles|moonray|redshift|vray|octane|nsi|rpr|omni:rtx|omni:lensdistortion|photometric"
 # Omniverse's have no namespace.
@@ -59,7 +59,7 @@ def bare_name(attribute: str) -> str | None:
 def control_name(attribute: str) -> str | None:
     """The same, but None for a control that is harmless."""
     name = bare_name(attribute)
-    return None if not name or harmless.ANYWHERE.match(name) else name
+    return None if not name or harmless.ANYWHERE.match(as_on_a_lamp(name)) else name
 
 
 def controls_among(attributes: Iterable[str]) -> dict[str, str]:

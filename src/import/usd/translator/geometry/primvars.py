@@ -7,6 +7,7 @@ import numpy
 from pxr import Sdf, Usd, UsdGeom
 
 from composition.blender import UV_MAP, blender_export_of
+from geometry.curve_records import span_ends
 from shading.color_spaces import space_of, to_rec709
 from shading.library.geometry import DEFAULT_UV
 from shading.values import lanes
@@ -14,6 +15,7 @@ from shading.values import lanes
 UV_FIELDS = ("uvs", "second_uvs")  # Of a record.
 OF_INSTANCES = "instance"  # The interpolation of a primvar that is in a table: see instance_tables.py.
 TEXT = "the text of "  # Before a name, it asks for a path or a string, and not for numbers.
+ALONG_CURVES = "the way along a curve"  # It names a primvar that all curves have: 0 at each root, and 1 at each tip.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -95,6 +97,8 @@ class Primvars:
     def find(self, prim, name, scope, subset=None):
         """The primvar that a material reads on a prim, or None."""
         self._log(name, is_for_material=True)
+        if name == ALONG_CURVES:
+            return self._along_curves(prim)
         if subset and (own := self.constant(subset, name)):
             return own
         if name.startswith(TEXT):
@@ -107,6 +111,18 @@ class Primvars:
             ):
                 return given
         return self.read(primvar)
+
+    def _along_curves(self, prim: Usd.Prim) -> Primvar | None:
+        """Each span has an equal share."""
+        if not prim.IsA(UsdGeom.BasisCurves):
+            return None
+        get = self._context.get
+        basis = "linear" if get(prim, "type") == "linear" else get(prim, "basis")
+        ends = span_ends(self._context.indices(prim, "curveVertexCounts"), basis, get(prim, "wrap"))
+        if not 0 < ends.sum(dtype=numpy.int64) <= len(get(prim, "points", ())) + len(ends):
+            return None  # The curves' own reader says what is wrong.
+        spans_before = numpy.arange(ends.sum()) - numpy.repeat(ends.cumsum() - ends, ends)
+        return Primvar("varying", (spans_before / numpy.repeat(numpy.maximum(ends - 1, 1), ends)).astype(numpy.float32)[:, None])
 
     def inherited(self, prim, name):
         """A primvar that is part of a prim's geometry, which no point instancer can vary, or None."""

@@ -1,4 +1,4 @@
-"""The few of Arnold's nodes that have an exact counterpart. Its two layered surfaces are in layered.py."""
+"""Arnold's plain surfaces, images and primvars. The rest of its nodes are in arnold_patterns.py, layered.py and renderers_hair.py."""
 
 from shading import values
 from shading.definitions import FLAT
@@ -24,7 +24,7 @@ def flat_surface(shader: Shader) -> Surface:
     return {"base_color": values.ZERO, "emission": shader.input("color", 1)}
 
 
-def _component(color: Value, output: str) -> Value:
+def component(color: Value, output: str) -> Value:
     return values.lane(color, LANES[output]) if output in LANES else color
 
 
@@ -49,11 +49,11 @@ def image(shader: Shader, output: str) -> Value:
     )
     shader.pass_over(*(("single_channel", "multiply", "offset") if texel is None else ("ignore_missing_textures",)))
     if texel is None:
-        return _component(missing, output) if shader.setting("ignore_missing_textures", False) else None
+        return component(missing, output) if shader.setting("ignore_missing_textures", False) else None
     if shader.setting("single_channel", False):
         texel = values.lane(texel, 0)
     factor, offset = (shader.input(name, default) for name, default in (("multiply", 1), ("offset", 0)))
-    return _component(add(multiply(texel, values.join(factor, 3, values.ONE)), multiply(offset, (1, 1, 1, 0))), output)
+    return component(add(multiply(texel, values.join(factor, 3, values.ONE)), multiply(offset, (1, 1, 1, 0))), output)
 
 
 def normal_map(shader: Shader, _: str) -> Value:
@@ -76,22 +76,12 @@ def user_data(shader: Shader, output: str) -> Value:
     name = shader.setting("attribute")
     value = shader.network.find_primvar(name) if name else None
     shader.pass_over("default")
-    return _component(shader.input("default", 0) if value is None else value, output)
-
-
-def product(shader: Shader, output: str) -> Value:
-    return _component(multiply(shader.input("input1", 1), shader.input("input2", 1)), output)
-
-
-def total(shader: Shader, output: str) -> Value:
-    return _component(add(shader.input("input1", 0), shader.input("input2", 0)), output)
+    return component(shader.input("default", 0) if value is None else value, output)
 
 
 NODES = {
     "arnold:image": image,
     "arnold:normal_map": normal_map,
-    "arnold:multiply": product,
-    "arnold:add": total,
-    **dict.fromkeys(("arnold:user_data", "arnold:user_data_rgb", "arnold:user_data_rgba"), user_data),
+    **{f"arnold:user_data_{kind}": user_data for kind in ("float", "int", "rgb", "rgba")},
 }
 SURFACES = {"arnold:lambert": lambert_surface, "arnold:flat": flat_surface}

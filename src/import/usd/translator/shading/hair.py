@@ -30,16 +30,16 @@ def hair_parameters(node: Shader) -> Surface:
     surface |= _absorption(node, "absorption_coefficient", surface["hair_radial_roughness"])
     surface |= {f"hair_{lobe.lower()}_tint": node.input(f"tint_{lobe}", 1) for lobe in LOBES}
     tilt = multiply(add(node.constant("cuticle_angle", 0.5), -0.5), 0.5)
-    return _clear() | surface | {"hair": values.ONE, "ior": node.input("ior", 1.55), "hair_tilt": tilt}
+    return plain_fibre() | surface | {"ior": node.input("ior", 1.55), "hair_tilt": tilt}
 
 
 def tinted(surface: Surface, factor: Value) -> Surface:
     return surface | {name: multiply(surface[name], factor) for name in COLORS if name.endswith("_tint")}
 
 
-def _clear() -> Surface:
+def plain_fibre() -> Surface:
     defaults = {"color": 1, "transmittance": 1, "melanin": 0, "redness": 0.5, **PIGMENTS}
-    return {f"hair_{name}": values.lanes(value) for name, value in defaults.items()}
+    return {"hair": values.ONE} | {f"hair_{name}": values.lanes(value) for name, value in defaults.items()}
 
 
 def _deviation(roughness: Value) -> Value:

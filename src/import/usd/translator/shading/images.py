@@ -138,11 +138,11 @@ def sky_image(context: Context, prim: Usd.Prim, file: File, stated: str) -> File
     return file
 
 
-def light_image(context: Context, attribute: Usd.Attribute, luminance: Array) -> tuple[File | None, Array]:
+def light_image(context: Context, attribute: Usd.Attribute, luminance: Array, stated_space: str = "auto") -> tuple[File | None, Array]:
     """The file of a light's picture, if it has one, and the luminance that is left to multiply that."""
     if not (file := locate_image(context, attribute)):
         return None, luminance
-    curve, primaries = space = image_space(context, attribute, file, "auto", is_color=True)
+    curve, primaries = space = image_space(context, attribute, file, stated_space, is_color=True)
     color = decoded({"file": file, "primvar": "", "transform": [], "wraps": []}, space)
     is_wide = context.renders_in_acescg and (primaries != "rec709" or is_beyond_rec709(luminance))
     if is_wide and luminance.min() < luminance.max():

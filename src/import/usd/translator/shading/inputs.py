@@ -39,19 +39,19 @@ class Encoded:
     left_out: list = dataclasses.field(default_factory=list)  # The names of inputs.
 
 
-def encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents):
-    """The surface is on a prim whose uv `leaves_edges` of an image, or not."""
+def encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, layers):
+    """The surface is on a prim whose uv `leaves_edges` of an image, or not. `layers` are more outputs, by name."""
     surface = with_straight_colors(surface, (name for name, use in USES.items() if _is_color(use)))
     # The direction of anisotropy is that of u.
     needs_tangents = needs_tangents or not all(
         values.is_constant(surface.get(name, values.ZERO), 0) for name in ("anisotropy", "coat_anisotropy")
     )
     # A table of primvars takes the place of the second set.
-    attempts = (_encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, most) for most in (MOST_UV_SETS, 1))
+    attempts = (_encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, layers, most) for most in (MOST_UV_SETS, 1))
     return next(filter(None, attempts))
 
 
-def _encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, most_uv_sets):
+def _encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, of_layers, most_uv_sets):
     inputs, uv_sets, program, at_points = {}, [], None, {}
     result = Encoded({"inputs": inputs})
     for name in sorted(surface, key=lambda name: (*FIRST_INPUTS, name).index(name)):
@@ -84,6 +84,12 @@ def _encode_inputs(surface, is_for_acescg, leaves_edges, needs_tangents, most_uv
     result.reads_object_space = any("object" in name for name in geometry)
     of_program = sorted(channel.name for channel in channels if channel.interpolation == OF_UV)
     first = [DEFAULT_UV] if DEFAULT_UV in of_program or (not of_program and (needs_tangents or reads_tangents)) else []
+    if of_layers:
+        first = first or of_program[:1]  # The tangents follow it, whatever the layers read.
+        program = program or HitProgram()
+        for name, value in of_layers.items():
+            program.store(name, value, 3, is_color=False)
+        channels |= program.needs()[0]
     result.slots = slots_for(uv_sets or first, channels)
     if program:
         result.fields["network"] = program.fields(result.slots)

@@ -8,6 +8,7 @@ from pxr import Sdf, Usd, UsdGeom, UsdShade
 
 from composition.bindings import bound_material
 from composition.overrides import refuse_lost_inputs
+from composition.prim_types import is_light
 from composition.traversal import Scope
 from controls.idle import BUMPED, DISPLACED, GLASS, SUBSURFACE, TEXTURED
 from findings import Findings
@@ -15,14 +16,17 @@ from geometry.primvars import TEXT, Primvar
 from shading import values
 from shading.images import reads_beyond_edges
 from shading.inputs import encode_inputs
+from shading.library.geometry import DEFAULT_UV
 from shading.network import Network
 from shading.priorities import with_priority
 from shading.programs.slots import Slots
 from shading.programs.steps import within_limits
+from shading.shadow_matte import CATCHES
 from shading.surfaces import plain_surface
 from shading.terminals import NODES, read_material
+from shot.baked_layers import UV, outputs_for_layers
 from shot.lamps import brightest_times, changes, ever_has_size, is_ever_a_lamp
-from shot.mesh_lights import as_light, is_mesh_light
+from shot.mesh_lights import as_light
 from stream import digest
 
 DEFAULT_COLOR = 0.5
@@ -52,10 +56,11 @@ class Look:
     has_subsurface: bool = False
     emits: bool = False
     subjects: frozenset[str] = frozenset()  # What it makes of a prim, for the controls of other renderers.
+    catches_shadows: bool = False
 
     @property
     def signature(self):
-        return self.key + (digest(self.light.signature) if self.light else "")
+        return self.key + (digest(self.light.signature) if self.light else "") + CATCHES * self.catches_shadows
 
 
 class Looks:
@@ -101,9 +106,10 @@ class Looks:
     def _look_of(self, gprim: Usd.Prim, scope: Scope, subset: Usd.Prim | None, may_vary: bool, leaves_edges: bool) -> Look:
         material, _ = self.binding_of(subset or gprim)
         tabled = frozenset(name for name, (_, given) in scope.instance_primvars.items() if given.table)
+        has_uv = UV in self._context.layers and self._has_uv(gprim, scope)
         # What has been read for a prim that no ray sees has not been refused, so it cannot serve for another.
-        traits = (material and material.GetPath(), (tabled, self._context.stream.is_unseen), self._context.get(gprim, "doubleSided", False), gprim.IsA(UsdGeom.Curves), leaves_edges)
-        is_light = is_mesh_light(gprim)
+        traits = (material and material.GetPath(), (tabled, self._context.stream.is_unseen, has_uv), self._context.get(gprim, "doubleSided", False), gprim.IsA(UsdGeom.Curves), leaves_edges)
+        shines = is_light(gprim)
 
         def find(name):
             primvar = self._primvars.find(gprim, name, scope, subset)
@@ -120,7 +126,7 @@ class Looks:
 
         def key_for(names):
             forms = [one and (one.values if one.is_constant else (one.interpolation, one.values.shape[1], one.table)) for one in map(find, names)]
-            return None if is_light else (traits, digest(forms))
+            return None if shines else (traits, digest(forms))
 
         self._note_lamp(material, gprim)
         if traits in self._primvars_read and (known := self._known.get(key_for(self._primvars_read[traits]))):
@@ -129,12 +135,13 @@ class Looks:
         reader = _PrimvarReader(find, tabled)
         with within_limits((material or gprim).GetPath()), self._context.stage.notebook.apart() as findings:
             surface, light = self._read(material, reader), None
+            catches_shadows = surface.pop(CATCHES, None) is not None
             surface = with_priority(surface, reader, lambda text: self._context.unsupported(gprim, "materials", text))
-            if is_light:
+            if shines:
                 surface, light = as_light(self._context, gprim, scope, surface)
             subjects = _subjects_of(surface)
-            look = self._write(material, gprim, surface, *traits[2:])
-            look = dataclasses.replace(look, light=light, has_subsurface=SUBSURFACE in subjects, subjects=subjects)
+            look = self._write(material, gprim, surface, outputs_for_layers(self._context, reader, has_uv), *traits[2:])
+            look = dataclasses.replace(look, light=light, has_subsurface=SUBSURFACE in subjects, subjects=subjects, catches_shadows=catches_shadows)
             # What follows is said only for a material's first prim.
             findings.is_fickle |= bool(material and self._context.stream.scribe and changes(material.GetPrim()))
         if material and self._context.stage.is_animated and traits not in self._primvars_read and changes(material.GetPrim()):
@@ -150,6 +157,11 @@ class Looks:
             self._fickle += [key] * findings.is_fickle
         return look
 
+    def _has_uv(self, gprim: Usd.Prim, scope: Scope) -> bool:
+        """A shape has some of its own."""
+        is_a_shape = not gprim.IsA(UsdGeom.Mesh) and not gprim.IsA(UsdGeom.Curves)
+        return is_a_shape or self._primvars.own_texture_coordinates(gprim, DEFAULT_UV, scope) is not None
+
     def _read(self, material, reader):
         if material:
             refuse_lost_inputs(self._context, material.GetPrim())
@@ -161,7 +173,7 @@ class Looks:
             values.ONE if opacity is None else opacity,
         )
 
-    def _write(self, material, gprim, surface, emits_both_sides, is_on_curves, leaves_edges):
+    def _write(self, material, gprim, surface, layers, emits_both_sides, is_on_curves, leaves_edges):
         place = str(material.GetPath()) if material else "/"
         name = name_of(material) if material else "default"
         # It is a setting of the shot, which applies to every material of one name.
@@ -174,7 +186,7 @@ class Looks:
         if absorption:
             self._context.findings.overrides[name] = json.loads(json.dumps({"name": name, **absorption}))  # As plain numbers.
         # On any other prim, fibres run the way that u grows.
-        encoded = encode_inputs(surface, self._context.renders_in_acescg, leaves_edges, "hair" in surface and not is_on_curves)
+        encoded = encode_inputs(surface, self._context.renders_in_acescg, leaves_edges, "hair" in surface and not is_on_curves, layers)
         for left_out in encoded.left_out:
             what = "cut-out" if left_out == "alpha" else left_out
             text = f"a {what} that reads a table of primvars, a second texture, or any geometry but its place in object space, is left out"

@@ -36,7 +36,7 @@ TEXT_READERS = {
     "geompropvalueuniform": ("geomprop", "default"),
     "geompropvalue": ("geomprop", "default"),
     "UsdPrimvarReader": ("varname", "fallback"),
-    "arnold:user_data": ("attribute", "default"),
+    "arnold:user_data_string": ("attribute", "default"),
 }
 MOST_NODES = 10000  # Of one material, counting those within the graphs that define others.
 DEEPEST = 256  # Of nodes that feed one another.
@@ -197,8 +197,10 @@ class Shader:
 
     def _identify(self, identifier):
         self.identifier = identifier
-        self.category = TYPE_SUFFIX.split(identifier.removeprefix("ND_"))[0]
-        self.types = [kind for kind, _ in TYPE_SUFFIX.findall(identifier.removeprefix("ND_"))]
+        self.category, self.types = identifier, []
+        if not identifier.startswith("arnold:"):  # Its `rgb_to_float` and `rgb_to_vector` are two nodes.
+            self.category = TYPE_SUFFIX.split(identifier.removeprefix("ND_"))[0]
+            self.types = [kind for kind, _ in TYPE_SUFFIX.findall(identifier.removeprefix("ND_"))]
 
     @property
     def defining_file(self):

@@ -3,13 +3,13 @@
 Each function of SURFACES takes a `network.Shader`, and gives a dictionary of values (values.py).
 """
 
-from shading import arnold, maya, values
+from shading import arnold, maya, renderers_hair, values
 from shading.closures import closure_surface
 from shading.definitions import PREVIEW, PREVIEW_DEFAULTS
 from shading.gltf import gltf_surface
 from shading.layered import OpenPbr, StandardSurface
 from shading.mixed_surfaces import mixed_surfaces
-from shading.network import Shader, Unreadable
+from shading.network import Link, Shader, Unreadable
 from shading.parameters import Surface, colored
 from shading.values import apply, is_constant, is_node, multiply, subtract
 
@@ -98,16 +98,16 @@ def front_of(material):
     return read_surface(front)
 
 
-def mix_of_surfaces(shader):
+def mix_of_surfaces(shader, back="bg", front="fg", default=0):
     def read(name):
         node = shader.node_before(name)
         return read_surface(node) if node else {"base_color": values.ZERO}
 
-    weight = values.clamp(shader.input("mix", 0))
+    weight = values.clamp(shader.input("mix", default))
     if is_constant(weight, 0) or is_constant(weight, 1):
-        shader.pass_over("bg", "fg")
-        return read("fg" if weight[0] else "bg")
-    return mixed_surfaces(shader, read("bg"), read("fg"), weight)
+        shader.pass_over(back, front)
+        return read(front if weight[0] else back)
+    return mixed_surfaces(shader, read(back), read(front), weight)
 
 
 def displacement_of(shader):
@@ -122,6 +122,9 @@ def displacement_of(shader):
         return values.mix(*(0 if height is None else height for height in heights), shader.input("mix", 0))
     if shader.category in SURFACES:
         return None
+    # Arnold's exporters end a height with a range. Anything else may be a vector.
+    if shader.category == "arnold:range" and values.is_one_number(height := shader.network.evaluate(Link(shader, "out"))):
+        return height
     if shader.category != "displacement":
         shader.unsupported(shader.kind_of_refusal, f"{shader.description} is left out of the displacement")
         return None
@@ -139,6 +142,7 @@ SURFACES = {
     PREVIEW: preview_surface,
     "surface": closure_surface,
     "mix": mix_of_surfaces,
+    "arnold:mix_shader": lambda shader: mix_of_surfaces(shader, "shader1", "shader2", 0.5),
     "surfacematerial": front_of,
     "surface_unlit": unlit_surface,
     "gltf_pbr": gltf_surface,
@@ -146,4 +150,5 @@ SURFACES = {
     **dict.fromkeys(("standard_surface", "arnold:standard_surface"), standard_surface),
     **arnold.SURFACES,
     **maya.SURFACES,
+    **renderers_hair.SURFACES,
 }

@@ -3,7 +3,7 @@
 from pxr import UsdShade
 
 from composition.materialx_refusals import check_material
-from shading import arnold, gltf, hair, maya, nodes, values
+from shading import arnold, arnold_patterns, gltf, hair, maya, nodes, shadow_matte, values
 from shading.definitions import PREVIEW
 from shading.library import colors, geometry, hex_tiles, maths, matrices, optics, patterns
 from shading.network import Network, Shader, Unreadable, source_of
@@ -17,7 +17,7 @@ VIEWPORT_CONTEXT = "glslfx"
 OLD_TERMINALS = {"bxdf": "surface"}  # RenderMan's.
 NODES = {
     category: read
-    for module in (nodes, maths, matrices, colors, geometry, patterns, hex_tiles, optics, gltf, maya, arnold, hair)
+    for module in (nodes, maths, matrices, colors, geometry, patterns, hex_tiles, optics, gltf, maya, arnold, arnold_patterns, hair)
     for category, read in module.NODES.items()
 }
 
@@ -29,7 +29,9 @@ def read_material(material: UsdShade.Material, network: Network) -> Surface | No
     shaders = shaders_of(material, network, "surface")
     for context in sorted(shaders, key=lambda context: shaders[context].category == PREVIEW):
         try:
-            surface, chosen = read_surface(shaders[context]), context
+            # Only a whole material can catch shadows, so no mix may have that shader.
+            read = shadow_matte.shadow_matte_surface if shaders[context].category == shadow_matte.CATEGORY else read_surface
+            surface, chosen = read(shaders[context]), context
         except Unreadable as problem:
             unread.append(problem)
             network.abandon_readings()

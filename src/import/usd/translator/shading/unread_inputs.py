@@ -23,8 +23,11 @@ HARMLESS = re.compile(
     r"|UsdUVTexture\S* minFilter|gltf_pbr thickness"  # A viewport's guesses at what a ray finds.
     r"|MayaND_fileTexture (uvCoord|colorSpace)"  # They repeat those of the image node.
     r"|time fps|gltf_colorimage operationorder"  # MaterialX declares them, and does not use them.
+    r"|arnold:ramp_\w+ ramp\d*(c|value|pos|interp)?"  # Houdini's own copy of the keys.
+    r"|arnold:checkerboard filter_strength|arnold:standard_hair (extra_depth|extra_samples|scattering_mode)"  # Effort.
     # Each waits for an input that is refused.
     r"|\S+ (thin_film_IOR|thin_film_ior|thinfilm_ior|iridescence_ior|iridescence_thickness)"
+    r"|kma_hair (customHairID|hairID|randSeed|roughness_ttscale|roughness_trtscale)|arnold:ramp_\w+ offset_scale"
     r"|\S+ (transmission_scatter_anisotropy|transmission_dispersion_abbe_number)"
 )
 # The values at which an input does nothing, for those that no definition of MaterialX's declares.
@@ -38,6 +41,16 @@ DEFAULTS: dict[str, tuple[Any, ...]] = {
     "indirect_specular": (1,),
     "transmit_aovs": (0,),
     "transmission_shadow_density": (0.5,),
+}
+# The same, for the inputs of one node.
+DEFAULTS_OF_NODES: dict[str, dict[str, Any]] = {
+    "arnold:checkerboard": {"u_offset": 0, "v_offset": 0, "contrast": 1, "filter_offset": 0},
+    "arnold:mix_shader": {"mode": "blend", "add_transparency": 0},
+    "arnold:range": {"contrast": 1, "bias": 0.5, "gain": 0.5},
+    "arnold:shuffle": {f"negate_{channel}": 0 for channel in "rgba"},
+    "arnold:standard_hair": {"melanin_randomize": 0, "diffuse": 0, "emission": 0},
+    **{f"arnold:ramp_{kind}": {"wrap": "clamp", "offset": 0} for kind in ("rgb", "float")},
+    "kma_hair": dict.fromkeys(("melaninRandomize", "roughnessRandomize", "roughness_advanced", "coat", "diffuse"), 0),
 }
 OWN_AXES = {"normal": FLAT, "tangent": (1, 0, 0)}  # In tangent space.
 
@@ -62,6 +75,8 @@ def _is_idle(shader: Shader, name: str) -> bool:
     value = shader.context.value(source)
     if value is None or _is_blank(value) or any(is_close(value, usual) for usual in DEFAULTS.get(name, ())):
         return True
+    if name in (own := DEFAULTS_OF_NODES.get(shader.category, {})):
+        return is_close(value, own[name])
     declared = (definition := shader.find_definition()) and definition.getActiveInput(name)
     return bool(declared) and _is_default(value, declared)
 

@@ -8,7 +8,7 @@ import pxr
 from pxr import Ar, Sdf
 
 from composition.assets import resolve_tiles
-from composition.changes import stamp_of, tiles_for
+from composition.changes import note_resolution, stamp_of, tiles_for
 from composition.materialx_documents import studio_files
 from context import Context
 from findings import Findings
@@ -108,7 +108,10 @@ class UnitKeys:
             asset = Sdf.Layer.SplitIdentifier(name)[0]
             for where in (self._context.stage.usd.GetPathResolverContext(), Ar.ResolverContext()):
                 with Ar.ResolverContextBinder(where):
-                    found.append(resolver.Resolve(resolver.CreateIdentifier(asset, Ar.ResolvedPath(user))).GetPathString())
+                    identifier = resolver.CreateIdentifier(asset, Ar.ResolvedPath(user))
+                    found.append(resolver.Resolve(identifier).GetPathString())
+                if len(found) == 1:
+                    note_resolution(identifier, found[0])
         return self._resolved[name, user]
 
 

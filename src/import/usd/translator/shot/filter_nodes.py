@@ -6,10 +6,12 @@ from collections.abc import Callable
 from typing import Any
 
 import numpy
-from pxr import Usd
+from pxr import Usd, UsdShade
 
 from composition.traversal import compose
 from context import Context
+from shading.images import File, light_image
+from shading.network import is_output, source_of
 from shot.light_inputs import Array
 
 PREFIX = re.compile(r"inputs:(ri:lightFilter:)?")
@@ -20,6 +22,10 @@ AXES = (("width", "scaleWidth", "left", "right"), ("height", "scaleHeight", "bot
 ROD_FALLOFF = {"falloff_Knots": [0, 0, 0.3, 0.7, 1, 1], "falloff_Floats": [0, 0, 0.2, 0.8, 1, 1], "falloff_Interpolation": "bspline"}
 NO_EFFECT_BEFORE, NO_LIGHT_BEFORE = 0, 2
 HARD_EDGE = 1e-4
+RANGE = "range"
+# What leaves one of Arnold's images as it is.
+PLAIN_IMAGE: dict[str, Any] = {"sscale": 1, "tscale": 1, "multiply": (1, 1, 1), "offset": (0, 0, 0), "uvcoords": (0, 0), "uvset": ""}
+PLAIN_IMAGE |= dict.fromkeys(("sflip", "tflip", "swap_st", "soffset", "toffset", "single_channel", "start_channel", "mipmap_bias"), 0)
 
 
 @dataclasses.dataclass
@@ -37,6 +43,14 @@ class Doors:
 
     solid: list[float]
     soft: list[float]
+
+
+@dataclasses.dataclass
+class Slide:
+    """What a gobo multiplies its light by."""
+
+    file: File | None
+    factor: Array
 
 
 class NodeInputs:
@@ -59,6 +73,22 @@ class NodeInputs:
             return default
         self._unread.discard(name)
         return value
+
+    def node_before(self, name: str, identifier: str) -> "NodeInputs | None":
+        """The node whose whole colour an input has, if it is of that kind."""
+        source = name in self._inputs and source_of(self._context, UsdShade.Input(self._inputs[name]))
+        if not source or not is_output(source) or len(source.GetBaseName()) == 1 or self._context.get(source.GetPrim(), "info:id") != identifier:
+            return None
+        self._unread.discard(name)
+        return NodeInputs(self._context, source.GetPrim(), identifier)
+
+    def image(self, name: str, space: str) -> File | None:
+        self._unread.discard(name)
+        attribute = name in self._inputs and source_of(self._context, UsdShade.Input(self._inputs[name]))
+        if not attribute or is_output(attribute):
+            self.refuse(name)
+            return None
+        return light_image(self._context, attribute, numpy.ones(3), space)[0]
 
     def require(self, **usual: Any) -> None:
         """Ferry can give only these values."""
@@ -158,18 +188,40 @@ def _arnolds_doors(get: NodeInputs) -> Doors:
     return doors
 
 
-def _arnolds_decay(get: NodeInputs) -> Array:
+def _arnolds_decay(get: NodeInputs) -> list[Blocker]:
     """Maya gives every light one, which does nothing until one of its ranges is turned on."""
-    get.require(use_near_atten=False, use_far_atten=False)
-    get.skip("near_start", "near_end", "far_start", "far_end")
-    return numpy.ones(3)
+    ranges = []
+    for side in ("near", "far"):
+        if not get(f"use_{side}_atten", False):
+            get.skip(f"{side}_start", f"{side}_end")
+            continue
+        start, end = get(f"{side}_start", 0), get(f"{side}_end", 0)
+        if 0 <= start <= end:
+            ranges.append(Blocker({"shape": RANGE, "radius": start, "edge": end - start, "inverted": side == "far"}, numpy.identity(4)))
+        else:
+            get.refuse(f"{side}_start that is below zero or beyond the {side}_end")
+    return ranges
 
 
-READERS: dict[str, Callable[[NodeInputs], Blocker | Doors | Array]] = {
+def _arnolds_gobo(get: NodeInputs) -> Slide:
+    get.require(filter_mode="blend", offset=(0, 0), rotate=0, sscale=1, tscale=1)
+    get.skip("swrap", "twrap")  # The cone ends where the image does.
+    left = 1 - min(max(get("density", 0), 0), 1)
+    if not (image := get.node_before("slidemap", "arnold:image")):
+        return Slide(None, left * numpy.maximum(get("slidemap", (1, 1, 1)), 0))
+    image.require(**PLAIN_IMAGE)
+    image.skip("swrap", "twrap", "filter", "autotx", "color_family", "ignore_missing_textures", "missing_texture_color")
+    file = image.image("filename", image("color_space", "auto") or "auto")
+    image.refuse_the_rest()
+    return Slide(file, numpy.full(3, left))
+
+
+READERS: dict[str, Callable[[NodeInputs], Blocker | list[Blocker] | Doors | Slide | Array]] = {
     "PxrRodLightFilter": _rod,
     "PxrBarnLightFilter": _barn,
     "PxrIntMultLightFilter": _multiplier,
     "arnold:light_blocker": _arnolds_blocker,
     "arnold:barndoor": _arnolds_doors,
     "arnold:light_decay": _arnolds_decay,
+    "arnold:gobo": _arnolds_gobo,
 }

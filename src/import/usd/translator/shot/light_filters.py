@@ -1,4 +1,4 @@
-"""A light's filters, as its barn doors, its blockers and a factor on its luminance."""
+"""A light's filters, as its barn doors, its blockers, its gobo and a factor on its luminance."""
 
 import dataclasses
 import math
@@ -10,7 +10,8 @@ from pxr import Gf, Usd, UsdGeom, UsdLux, UsdShade
 from composition.prim_types import type_of
 from composition.traversal import Scope, compose, normalized
 from context import Context
-from shot.filter_nodes import READERS, Blocker, Doors, NodeInputs
+from shading.images import File
+from shot.filter_nodes import RANGE, READERS, Blocker, Doors, NodeInputs, Slide
 from shot.light_inputs import Array, LightInputs
 from shot.light_refusals import arnolds_shaders, outputs_of
 from stream import require_finite
@@ -24,6 +25,7 @@ class Filters:
     factor: Array | float = 1
     doors: dict[str, list[float]] = dataclasses.field(default_factory=dict)  # As the shot has them.
     blockers: list[Blocker] = dataclasses.field(default_factory=list)
+    gobo: File | None = None
 
     @property
     def reach_out(self) -> bool:
@@ -40,6 +42,11 @@ class Filters:
 
         return dataclasses.replace(self, blockers=list(map(place, self.blockers)))
 
+    @staticmethod
+    def projects(placed: dict[str, Any], course: Array) -> bool:
+        """Whether a light, as it has been placed, can have a gobo."""
+        return bool(placed["type"] == "spot" and placed["outer_angle"] < 90 and _volume_of(course[0]) > 0)
+
     def keys_for(self, placed: dict[str, Any], course: Array) -> dict[str, Any]:
         """Those to add to the shot's light, which has been placed by the first of those transforms."""
         keys: dict[str, Any] = dict(self.doors)
@@ -47,8 +54,12 @@ class Filters:
             keys = {key: [right, left, top, bottom] for key, (left, right, top, bottom) in keys.items()}
         if self.doors and placed["type"] not in ("spot", "rectangle"):
             keys["ies_up"] = placed.get("ies_up", course[0][1, :3].tolist())
+        if self.gobo and self.projects(placed, course):
+            keys |= {"gobo": self.gobo["name"], "stretches_gobo": True}
         for blocker in self.blockers:
-            if _volume_of(where := blocker.transform) != 0:
+            if blocker.keys.get("shape") == RANGE:
+                keys.setdefault("blockers", []).append(require_finite(_from_the_surface(blocker.keys, placed)))
+            elif _volume_of(where := blocker.transform) != 0:
                 placing = {"center": where[3, :3], "matrix": where[:3, :3].T}
                 keys.setdefault("blockers", []).append(require_finite(blocker.keys | placing))
         return keys
@@ -76,13 +87,29 @@ def read_filters(get: LightInputs, scope: Scope, kind: str) -> Filters:
             if not name.startswith("arnold:"):
                 effect = _placed_by(context, scope, node, effect)
             filters.blockers.append(effect)
+        elif isinstance(effect, list):
+            if effect and kind in ("DomeLight", "DistantLight"):
+                context.unsupported(light, "light-filters", f"the {name} of a {kind} is ignored")
+            else:
+                filters.blockers += effect
+        elif isinstance(effect, Slide):
+            if kind != "SphereLight" or not 0 < get("shaping:cone:angle", 180) < 90 or filters.gobo:
+                context.unsupported(light, "light-filters", f"a light's {name} is ignored, but for the first on a sphere whose cone is under 90 degrees")
+            else:
+                filters.gobo, filters.factor = effect.file, filters.factor * effect.factor
         else:
             filters.factor = filters.factor * effect
     _add_doors(get, kind, [one for one in doors if any(one.solid) or any(one.soft)], filters)
     if len(filters.blockers) > MOST_BLOCKERS:
         context.unsupported(light, "light-filters", f"a light's blockers after the first {MOST_BLOCKERS} are ignored")
         del filters.blockers[MOST_BLOCKERS:]
-    return filters if filters.doors or filters.blockers or numpy.any(filters.factor != 1) else NO_FILTERS
+    return filters if filters.doors or filters.blockers or filters.gobo or numpy.any(filters.factor != 1) else NO_FILTERS
+
+
+def _from_the_surface(keys: dict[str, Any], placed: dict[str, Any]) -> dict[str, Any]:
+    """Arnold measures a range from a ball's centre, and a shot from its surface, which on average is two thirds of the radius nearer."""
+    start = keys["radius"] - (placed["radius"] * 2 / 3 if placed["type"] in ("sphere", "spot") else 0)
+    return keys | {"radius": max(start, 0), "edge": max(keys["edge"] + min(start, 0), 0)}
 
 
 def _filters_of(get: LightInputs, scope: Scope) -> list[tuple[str, Usd.Prim]]:

@@ -5,7 +5,9 @@ from typing import Any
 import numpy.typing
 from pxr import Usd, UsdGeom, UsdShade
 
+from composition.prim_types import ARNOLDS_SWITCH, is_arnolds_light
 from context import Context
+from controls.rules import OF_A_MESH_LIGHT, as_on_a_lamp
 from controls.unread import controls_among
 from shading import values
 from shading.color_spaces import clipped_light, space_of, to_rec709
@@ -24,6 +26,14 @@ class LightInputs:
         self.authored = frozenset(prim.GetAuthoredPropertyNames())
         self._names = self.authored.union(prim.GetPrimDefinition().GetPropertyNames())
         self._controls = controls_among(self.authored)
+        # Those of Arnold's own parameters that overrule UsdLux's. On a mesh they have a prefix, and the bare names are the shape's.
+        self._overruling = self._controls
+        self.is_arnolds = is_arnolds_light(prim)
+        if prim.IsA(UsdGeom.Gprim):
+            self._overruling = {as_on_a_lamp(name): written for name, written in self._controls.items() if name.startswith(OF_A_MESH_LIGHT)}
+            self._controls = self._overruling if self.is_arnolds else self._controls | self._overruling
+        if self.is_arnolds:
+            self.authored = self._names = frozenset(self._overruling.values())
 
     def attribute(self, name: str) -> Usd.Attribute:
         """The one that gives an input its value. Files from before 2021 have no prefix on a light's inputs."""
@@ -65,17 +75,18 @@ class LightInputs:
         return color
 
     def _arnolds(self, name: str) -> Any:
-        """Arnold's own parameters overrule UsdLux's, as they do in Arnold. On a mesh those names mean nothing."""
-        return None if self.prim.IsA(UsdGeom.Gprim) else self.control(f"arnold:{name}")
+        return self.control(f"arnold:{name}") if f"arnold:{name}" in self._overruling else None
 
     def _overruled(self, name: str, default: Any) -> Any:
         return self(name, default) if (own := self._arnolds(name)) is None else own
 
     def is_normalized(self) -> bool:
-        return bool(self._overruled("normalize", False))
+        return bool(self._overruled("normalize", self.is_arnolds))
 
     def luminance(self) -> Array:
         brightness = self._overruled("intensity", 1) * 2 ** self._overruled("exposure", 0)
+        if self.is_arnolds and not self.context.get(self.prim, ARNOLDS_SWITCH):
+            brightness = 0
         if brightness < 0:
             self.context.unsupported(self.prim, "lights", "a light of negative intensity gives no light")
         color = self.color("color" if self._arnolds("color") is None else self._controls["arnold:color"], (1, 1, 1))

@@ -23,7 +23,7 @@ def refuse_what_is_lacking(get: LightInputs, casts_shadows: bool) -> None:
 
 def arnolds_shaders(get: LightInputs) -> list[tuple[str, Usd.Prim]]:
     """Each with the name of the light's parameter that it gives."""
-    path = get("primvars:arnold:shaders")
+    path = get("primvars:arnold:light:shaders") or get("primvars:arnold:shaders")
     if not (isinstance(path, str) and path.startswith("/") and Sdf.Path.IsValidPathString(path)):
         return []
     graph = get.context.stage.find(Sdf.Path(path), needed_by=get.prim.GetPath())

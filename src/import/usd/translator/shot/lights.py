@@ -41,6 +41,7 @@ GROUP_ATTRIBUTES = (
     "primvars:arnold:aov",
     "inputs:arnold:aov",
     "arnold:aov",
+    "primvars:arnold:light:aov",
 )
 # USD's sky has +z in the middle of its image, and Ferry's has -z. Points are rows.
 SKY_TURN = numpy.diag([-1.0, 1, -1])
@@ -68,6 +69,7 @@ class Light:
     own_axes: numpy.ndarray | None = None
     # The object that it lies on. In a prototype that is the name of a part, or None for the rest.
     on: str | None = None
+    is_apart: bool = False  # If so, it shines whatever is said of that object.
     levels: tuple = ()  # The keys of each instance that places that, from the innermost out.
     filters: Filters = dataclasses.field(default_factory=lambda: NO_FILTERS)
     id: str = ""  # Within instances, the way to it through each of them. It is the same at every frame.
@@ -255,6 +257,8 @@ def place_lights(context, lights, objects):
             if len(own) > 1 and context.shutter().drifts:
                 keys |= _drift_of(light, keys, own)
                 room += len(keys.get("motion", ()))
+            if light.filters.gobo and not light.filters.projects(keys, course.keys):
+                _refuse(context, light, "light-filters", "a gobo is ignored on a light that is stretched, mirrored or seen by the camera")
             keys |= light.filters.keys_for(keys, course.keys) | ({"id": light.id} if light.id else {})
             for key, link in light.links.items():
                 if (patterns := lists[key].patterns_for(link)) is not None:
@@ -263,8 +267,8 @@ def place_lights(context, lights, objects):
                 use = {"shape": light.shape, "transform": transform[:, :3].ravel(), "normalize": bool(light.normalize)}
                 levels = [level[..., :3].reshape(-1, 12).tolist() for level in light.levels if "motion" in keys]
                 shapes.append(require_finite(use) | {"light": len(placed), "levels": levels})
-                keys["object"] = light.on
+                keys |= {} if light.is_apart else {"object": light.on}
         placed.append(keys)
-    uses = [(file, light.luminance.any()) for light, _ in lights for file in (light.file, light.profile) if file]
+    uses = [(file, light.luminance.any()) for light, _ in lights for file in (light.file, light.profile, light.filters.gobo) if file]
     files = {file["name"]: file | {"is_spare": True} for file, _ in uses} | {file["name"]: file for file, shines in uses if shines}
     return placed, list(files.values()), shapes

@@ -7,9 +7,9 @@ import math
 from typing import Any
 
 import numpy
-from pxr import Usd, UsdLux
+from pxr import Usd
 
-from composition.prim_types import type_of
+from composition.prim_types import is_arnolds_light, type_of
 from composition.traversal import Scope
 from context import Context
 from geometry.meshes import subsets_of
@@ -28,15 +28,11 @@ STEADY = 0.01  # The share by which the area of a normalized glow may change.
 IGNORED = "a mesh light with subsets, cut-outs or a glow that varies is baked as a glow with none of its controls"
 
 
-def is_mesh_light(gprim: Usd.Prim) -> bool:
-    return gprim.HasAPI(UsdLux.LightAPI)
-
-
 def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) -> tuple[Surface, Light | None]:
     """From its material's surface: the one to bake, and the light that lies on that, if any."""
     context.findings.has_lighting = True
     get = LightInputs(context, gprim, scope.visibility)
-    mode = context.get(gprim, "light:materialSyncMode")
+    mode = _mode_of(context, gprim)
     light = read_any_light(get, scope, "Mesh", is_seen_by_default=mode != "independent")
     if mode == "noMaterialResponse":
         shape: Surface = {name: surface[name] for name in ("alpha", "displacement") if name in surface}
@@ -57,7 +53,7 @@ def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) 
         if not varies:
             luminance = tinted_light(values.lanes(light.luminance), own)[:3] if is_tinted else light.luminance
             keys = light.keys | _keys_from(context, gprim, {} if mode == "independent" else surface)
-            return unlit, dataclasses.replace(light, luminance=luminance, keys=keys, own_axes=scope.transform[:3, :3])
+            return unlit, dataclasses.replace(light, luminance=luminance, keys=keys, own_axes=scope.transform[:3, :3], is_apart=get.is_arnolds)
         context.unsupported(gprim, "lights", IGNORED)
     glow = values.lanes(light.luminance / (area or 1))
     if "temperature" in light.keys:
@@ -67,11 +63,15 @@ def as_light(context: Context, gprim: Usd.Prim, scope: Scope, surface: Surface) 
 
 def is_of_the_shot(context: Context, gprim: Usd.Prim) -> bool:
     """Whether a mesh light, which may be hidden or dark now, is a light of the shot while it shines."""
-    scope, mode = Scope(), context.get(gprim, "light:materialSyncMode")
+    scope, mode = Scope(), _mode_of(context, gprim)
     with contextlib.suppress(StageError), blaming(gprim.GetPath()):
         light = read_any_light(LightInputs(context.lenient(), gprim, scope.visibility), scope, "Mesh", is_seen_by_default=True)
         return not _is_plain(light, mode) or bool(light.normalize and not _has_exact_area(context, gprim, scope, {}))
     return False
+
+
+def _mode_of(context: Context, gprim: Usd.Prim) -> str:
+    return "independent" if is_arnolds_light(gprim) else str(context.get(gprim, "light:materialSyncMode"))
 
 
 def _is_plain(light: Light, mode: str) -> bool:
@@ -83,7 +83,8 @@ def _keys_from(context: Context, gprim: Usd.Prim, surface: Surface) -> dict[str,
     """What a glow would have from its surface."""
     glows_behind = not values.is_constant(surface.get("emits_both_sides", values.ZERO), 0)
     opacity = float(numpy.clip(surface.get("alpha", values.ONE)[0], 0, 1))
-    return {"two_sided": bool(context.get(gprim, "doubleSided") or glows_behind), "opacity": opacity}
+    is_two_sided = not is_arnolds_light(gprim) and (context.get(gprim, "doubleSided") or glows_behind)
+    return {"two_sided": bool(is_two_sided), "opacity": opacity}
 
 
 def _tinted(context: Context, glow: Array, own: Any) -> Any:

@@ -80,10 +80,10 @@ class Pass:
         items = self._items_for(objects)
         if any(item["name"] == "*" for item in items) or are_held_out:
             items.append({"name": SHOT_LIGHTS, "visible": True, "visible_to_camera": True, "holdout": are_held_out})
-        return {"lights": kept, "idle_lights": idle, "objects": items}, [shape | {"light": places[shape["light"]]} for shape in shapes]
+        return {"lights": kept, "idle_lights": idle, "objects": items}, [shape | {"light": places[shape["light"]]} for shape in shapes if shape["light"] in places]
 
     def _fate_of(self, light: Keys) -> set[str]:
-        """The keys of the rules that act on it. A mesh light goes with its object."""
+        """The keys of the rules that act on it. A mesh light that names its object goes with that."""
         if "object" in light:
             return set()
         path = Sdf.Path(re.sub(r"#[^/#].*|#", "", light.get("id") or light["name"]))

@@ -10,6 +10,7 @@ from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdShade, UsdVol
 from composition.bindings import bound_material
 from composition.distinct import distinct_prims
 from composition.hidden import asset_in, is_of_the_world, loads_as_instance, may_show, peek_at_whole, prims_under
+from composition.prim_types import is_light
 from composition.traversal import Scope
 from context import Context
 from geometry.movers import is_animated
@@ -182,7 +183,7 @@ class Roster:
                 owners = prim, *filter(UsdGeom.Subset, prim.GetChildren())
                 is_placed = not unplaced or unplaced.isdisjoint(prim.GetPath().GetPrefixes())
                 contents.materials.update(self._material_of(one, contents if is_placed else None) for one in owners)
-            if prim.HasAPI(UsdLux.LightAPI) and not prim.IsA(UsdLux.PortalLight):
+            if is_light(prim) and not prim.IsA(UsdLux.PortalLight):
                 contents.has_lighting = True
                 # A mesh light with no group may be baked as a glow, which no change of `lights` reaches.
                 groups = (group for group in _groups_of(prim) if group or not prim.IsA(UsdGeom.Gprim) or is_of_the_shot(self._context, prim))

@@ -9,12 +9,14 @@ from composition.targets import load_targets
 from controls.idle import SETTINGS
 from controls.unread import refuse_own_controls
 from shading.color_spaces import ACESCG, LINEAR, Space, named_space
+from shot.baked_layers import ASSETS, INSTANCES, MOST_PRIMVARS
+from shot.deep_products import flat_name_of, refuse_deep_colors
 from shot.effort import effort_keys
 from shot.lights import group_name
 from shot.output_controls import check_file_options, is_deep
 from shot.own_depths import deepened
 from shot.product_names import name_of_product
-from shot.render_vars import ALWAYS_THERE, layers_of
+from shot.render_vars import ALWAYS_THERE, Layer, layers_of
 
 # All products share one image, so they must agree in these and in their camera.
 OF_THE_FRAME = (
@@ -34,7 +36,7 @@ ARNOLD_REC709 = ("linear", "sRGB")
 
 
 class RenderSettings:
-    """Those at a path, or those that the stage names, or else its first. Their first flat product overrules them."""
+    """Those at a path, or those that the stage names, or else its first. Their first flat product, or else their first, overrules them."""
 
     def __init__(self, context, path=None):
         self._context = context
@@ -42,7 +44,7 @@ class RenderSettings:
         self._were_chosen = bool(path)
         self._settings = self._find(path)
         self._options = self._settings or self._arnold_options
-        products = self._flat_products()
+        products = self._flat_products_first()
         self._prims = [prim for prim in (*products[:1], self._settings) if prim]
         self.purposes = set(self.get("includedPurposes", ["default", "render"]))
         purposes = self.get("materialBindingPurposes", ["full", ""])
@@ -55,7 +57,10 @@ class RenderSettings:
         self._read = {path for path in read if not fnmatch.fnmatchcase(path.name, "*:GI_*_samples")}
         if self._settings:
             self._read.add(self._settings.GetPath().AppendProperty("ri:integrator"))  # A relationship is not recorded.
-        aovs = self._aovs(self._products)
+        deep = [product for product in self._products if is_deep(context, product)]
+        for product in deep:
+            refuse_deep_colors(context, product, self._active_targets_of(product, "orderedVars"))
+        aovs = self._aovs([product for product in self._products if product not in deep]) + (["deep"] if deep else [])
         self.has_vectors = "motion" in aovs or "closest_motion" in aovs
         self._keys = effort | {"aovs": aovs, "planar_depth": "depth" in aovs or "closest_depth" in aovs}
         if self._space == ACESCG:
@@ -72,7 +77,10 @@ class RenderSettings:
         return {"includedPurposes": sorted(self.purposes), "materialBindingPurposes": self.binding_purposes, "colour space": self._space == ACESCG}
 
     def product_names(self) -> list[str]:
-        return list(dict.fromkeys(filter(None, (name_of_product(self._context, product) for product in self._products))))
+        """Of the flat image. There are none if a deep product asks for a name that cannot lie beside it."""
+        names = {product: name for product in self._products if (name := name_of_product(self._context, product))}
+        flat = [flat_name_of(name) if is_deep(self._context, product) else name for product, name in names.items()]
+        return list(dict.fromkeys(flat)) if all(flat) else []
 
     def or_those_at(self, path):
         """For a stage whose settings may be in a payload, where they are met too late to choose what is drawn."""
@@ -149,14 +157,9 @@ class RenderSettings:
         self._context.unsupported(self._options, "color-spaces", f'Ferry cannot render in the colour space "{name}", and uses linear Rec. 709')
         return LINEAR
 
-    def _flat_products(self) -> list[Usd.Prim]:
-        products = []
-        for product in self._active_targets_of(self._settings, "products") if self._settings else ():
-            if is_deep(self._context, product):
-                self._context.cannot_read(product, "Ferry writes no deep image", "deep-images")
-            else:
-                products.append(product)
-        return products
+    def _flat_products_first(self) -> list[Usd.Prim]:
+        products = self._active_targets_of(self._settings, "products") if self._settings else []
+        return sorted(products, key=lambda product: is_deep(self._context, product))
 
     def _shares_the_frame(self, product: Usd.Prim) -> bool:
         own = [product, self._settings]
@@ -177,10 +180,12 @@ class RenderSettings:
         self._layers = layers
         # Ferry itself reads these, and adds them to the shot unless it refuses them.
         self.light_paths = [
-            {"place": str(path), "item": f"{layer.name}={layer.expression}"}
+            {"place": str(path), "item": f"{layer.name}={layer.expression}", "is_a_primvar": bool(layer.primvar)}
             for path, layer in layers.items()
             if layer.expression is not None
         ]
+        primvars = list(dict.fromkeys(layer.primvar for layer in layers.values() if layer.primvar))[:MOST_PRIMVARS]
+        self.layers_to_bake = [*primvars, *(name for name in (ASSETS, INSTANCES) if Layer(name) in layers.values())]
         names = (layer.name for layer in layers.values() if layer.expression is None)
         return [name for name in dict.fromkeys(names) if name not in ALWAYS_THERE]
 

@@ -12,6 +12,7 @@ import numpy
 from numpy.typing import NDArray
 from pxr import Sdf, Usd, UsdGeom
 
+from composition.prim_types import is_arnolds_light
 from context import Context
 from stream import FAULTS_OF_VALUES
 
@@ -46,21 +47,21 @@ KARMA_RAYS = {
 }
 KARMA_LIKENESSES = {"sss": "diffuse", "volume": "diffuse", "coat": "reflect"}
 KARMA_HOLDOUT = "karma:object:holdoutmode"
+SHADOW_MATTE = "shadow_matte"  # Among a prim's values, it says that its material is Arnold's of that name.
 MATTES = ("arnold:matte", "ri:attributes:Ri:Matte")
 # Each with the test of a value that cannot be rendered, and the kind of refusal.
 UNSUPPORTED: dict[str, tuple[Callable[[Any], bool], str, str]] = {
     "arnold:receive_shadows": (operator.not_, "visibility", "it is to receive no shadows, but receives them"),
     "arnold:self_shadows": (operator.not_, "visibility", "it is to cast no shadows on itself, but casts them"),
     "ri:attributes:trace:holdout": (bool, "visibility", "it is to catch shadows for compositing, but is drawn as any object"),
-    KARMA_HOLDOUT: (lambda mode: mode in ("Background", 2), "visibility", "it is to catch shadows for compositing, but is only held out"),
     KARMA_PATTERN: (lambda pattern: karma_sets_apart(str(pattern)), "visibility", f"its {KARMA_PATTERN} cannot set sss, volume or coat apart"),
-    "arnold:light": (bool, "lights", "it is to be a mesh light of Arnold's, but gives no light"),
+    "arnold:light": (bool, "lights", "its arnold:light is ignored, since that counts only on a mesh itself, and one that is no light of UsdLux's"),
     **{
         name: (bool, "visibility", f"its {name} is ignored, and only the lights' own links count")
         for name in ("arnold:use_light_group", "arnold:use_shadow_group", "ri:attributes:lighting:subset", "ri:attributes:lighting:excludesubset")
     },
 }
-PRIMVARS = (*(f"{ARNOLD_MASK}:{ray}" for ray in ARNOLD_RAYS), ARNOLD_MASK, KARMA_PATTERN, *RENDERMAN_SWITCHES, *MATTES, *UNSUPPORTED)
+PRIMVARS = (*(f"{ARNOLD_MASK}:{ray}" for ray in ARNOLD_RAYS), ARNOLD_MASK, KARMA_PATTERN, KARMA_HOLDOUT, *RENDERMAN_SWITCHES, *MATTES, *UNSUPPORTED)
 # RenderMan's were plain attributes before they were primvars, which overrule those.
 NAMES = {name: name for name in PRIMVARS if name.startswith("ri:")} | {f"primvars:{name}": name for name in PRIMVARS}
 VARYING = "varying"  # Among a prim's values, the name of a primvar that differs from face to face.
@@ -95,6 +96,8 @@ class Visibility:
                 own[VARYING] = name
             elif values and prim.IsA(UsdGeom.PointInstancer):
                 varying[name] = values
+        if own.get("arnold:light") and is_arnolds_light(prim):
+            own["arnold:light"] = False  # mesh_lights.py reads it.
         shared = self.given(own, prim.GetPath())
         # Each instance overrules these values. Until then, the prototypes count as seen if any instance is.
         rows = dict.fromkeys(zip(*varying.values(), strict=False)) if shared.hides_from_all else ()
@@ -195,8 +198,9 @@ def _keys_of(values: Values) -> dict[str, bool]:
     off.update(key for ray, keys in KARMA_RAYS.items() if not karma_includes(pattern, ray) for key in keys)
     if len(off) == len(ARNOLD_RAYS):
         return {"visible": False}
-    is_holdout = any(values.get(name) for name in MATTES) or values.get(KARMA_HOLDOUT) in ("Matte", "Background", 1, 2)
-    return dict.fromkeys(sorted(off), False) | ({"holdout": True} if is_holdout else {})
+    is_holdout = any(values.get(name) for name in MATTES) or values.get(KARMA_HOLDOUT) in ("Matte", 1)
+    is_catcher = values.get(SHADOW_MATTE) or values.get(KARMA_HOLDOUT) in ("Background", 2)
+    return dict.fromkeys(sorted(off), False) | ({"holdout": True} if is_holdout else {}) | ({"shadow_catcher": True} if is_catcher else {})
 
 
 def object_settings(context: Context, objects: Mapping[str, Values]) -> list[dict[str, Any]]:

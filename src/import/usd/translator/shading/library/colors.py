@@ -26,7 +26,7 @@ def _keeping_alpha(adjust: Callable[[Any, Value], Value], default: Any = 0) -> R
     return read
 
 
-def _to_hsv(_: Any, color: Value) -> Value:
+def to_hsv(color: Value) -> Value:
     red, green, blue = (lane(color, index) for index in range(3))
     least, most = (apply(end, red, apply(end, green, blue)) for end in ("min", "max"))
     spread = select(greater(most, 0), subtract(most, least), 0)
@@ -38,7 +38,7 @@ def _to_hsv(_: Any, color: Value) -> Value:
     return values.combine(fractional(divide(turn, multiply(spread, 6))), divide(spread, most), most)
 
 
-def _from_hsv(_: Any, color: Value) -> Value:
+def from_hsv(color: Value) -> Value:
     hue, saturation, value = (lane(color, index) for index in range(3))
     pure = values.clamp(subtract(absolute(subtract(modulo(add(multiply(hue, 6), (0, 4, 2)), 6), 3)), 1))
     return multiply(value, mix(1, pure, apply("max", saturation, 0)))
@@ -101,8 +101,8 @@ def _blackbody(shader: Any, _: str) -> Value:
 
 NODES: dict[str, Read] = {
     "luminance": _keeping_alpha(lambda shader, color: values.dot(color, shader.input("lumacoeffs", LUMINANCE))),
-    "rgbtohsv": _keeping_alpha(_to_hsv),
-    "hsvtorgb": _keeping_alpha(_from_hsv),
+    "rgbtohsv": _keeping_alpha(lambda _, color: to_hsv(color)),
+    "hsvtorgb": _keeping_alpha(lambda _, color: from_hsv(color)),
     "premult": unary(_premultiplied, (0, 0, 0, 1)),
     "unpremult": _keeping_alpha(lambda _, color: divide(color, _alpha(color)), (0, 0, 0, 1)),
     "blackbody": _blackbody,

@@ -40,6 +40,10 @@ def modulo(a: Value, b: Value) -> Value:
     return subtract(a, multiply(b, apply("floor", divide(a, b))))
 
 
+def smooth(share: Value) -> Value:
+    return multiply(multiply(share, share), subtract(3, multiply(share, 2)))
+
+
 def _power(base: Value, exponent: Value) -> Value:
     """A base below zero has a power only if the exponent is a constant, and whole."""
     above = apply("power", base, exponent)
@@ -87,8 +91,7 @@ def _remap(shader: Any, _: str) -> Value:
 def _smoothstep(shader: Any, _: str) -> Value:
     low, high = shader.input("low", 0), shader.input("high", 1)
     step = apply("at_least", shader.input("in", 0), high)
-    t = select(apply("at_least", low, high), step, values.clamp(_fraction(shader, "low", "high")))
-    return multiply(multiply(t, t), subtract(3, multiply(t, 2)))
+    return smooth(select(apply("at_least", low, high), step, values.clamp(_fraction(shader, "low", "high"))))
 
 
 TESTS: dict[str, Callable[[Value, Value], Value]] = {
