@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(Ferry VERSION 0.3.0 LANGUAGES CXX)
+project(Ferry VERSION 0.4.0 LANGUAGES CXX)
 
 option(FERRY_TESTS "Build the tests and benchmarks" ON)
 

@@ -7,7 +7,7 @@
 namespace ferry {
 
 // Raise it with any change to the messages that an older node would misread.
-inline constexpr uint32_t kProtocolVersion = 48;
+inline constexpr uint32_t kProtocolVersion = 49;
 
 // Raise it with any change that a client of the last version would misread, or be misread by. The
 // Python client and the web page each have a copy.

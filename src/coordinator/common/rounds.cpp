@@ -28,7 +28,9 @@ void Rounds::review() {
   int pings = 0;
   for (auto& [worker, peer] : peers_) {
     const bool is_urgent = peer.is_silent || now < hurries_until_;
-    if (ping(worker, peer, is_urgent ? kReportingTime : kRepairDelay) && ++pings == kPingsInAReview)
+    const Duration usual = is_urgent ? kReportingTime : kRepairDelay;
+    if (ping(worker, peer, handlers_.is_busy(worker) ? kUpkeepPeriod : usual) &&
+        ++pings == kPingsInAReview)
       break;
   }
   if (!has_a_roll_ || are_enough(peers_.size() - count_silent())) last_in_touch_ = now;
@@ -74,7 +76,7 @@ bool Rounds::check(const Address& worker) {
 bool Rounds::ping(const Address& worker, Peer& peer, Duration period) {
   const Instant now = runtime_.now();
   if (peer.is_asked || (peer.last_asked && now - *peer.last_asked < period) ||
-      handlers_.is_busy(worker))
+      endpoint_.transport().backlog(worker) > 0)
     return false;
   peer.is_asked = true;
   peer.last_asked = now;

@@ -9,7 +9,7 @@ constexpr size_t kMostImageListings = 16;
 
 void LastCopySearch::review() {
   std::vector<BlobId> unseen = blobs_.take_unseen();
-  if (!unseen.empty() && !roll_call_.is_busy()) roll_call_.look_for(std::move(unseen));
+  if (!unseen.empty() && !store_search_.is_busy()) store_search_.look_for(std::move(unseen));
 
   std::erase_if(listings_, [](const auto& entry) { return entry.second.is_listed(); });
   for (; !unlisted_.empty() && listings_.size() < kMostImageListings; unlisted_.pop_back()) {
@@ -18,7 +18,7 @@ void LastCopySearch::review() {
   }
 
   const Instant now = context_.runtime.now();
-  if (!membership_.has_notices() || (!roll_call_.is_busy() && listings_.empty()))
+  if (!membership_.has_notices() || (!store_search_.is_busy() && listings_.empty()))
     last_in_time_ = now;
   context_.store.is_too_slow_for_notices = now - last_in_time_ >= kLeastSilence;
 }

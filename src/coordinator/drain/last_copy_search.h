@@ -1,7 +1,7 @@
 #pragma once
 
 #include "coordinator/board/job_board.h"
-#include "coordinator/stored/roll_call.h"
+#include "coordinator/stored/store_search.h"
 
 namespace ferry {
 
@@ -29,7 +29,7 @@ class LastCopySearch {
   const Membership& membership_;
   BlobCopier& blobs_;
   JobBoard& board_;
-  RollCall roll_call_{context_};
+  StoreSearch store_search_{context_};
   std::vector<uint32_t> unlisted_;            // Jobs' numbers. The newest is last.
   std::map<uint32_t, StoredImage> listings_;  // Of jobs that are closed, by number.
   Instant last_in_time_;                      // When no worker with notice waited for a search.

@@ -11,6 +11,7 @@ constexpr size_t kWorkersNamed = 8;
 
 pb::Response Membership::take_roll(const pb::TakeRoll& roll) {
   chores_.hear(roll, context_.runtime.now());
+  if (!roll.silent().empty()) review_chores();
   pb::Response response;
   pb::GatewayAnswer& answer = *response.mutable_gateway();
   answer.set_farm(context_.farm.id());

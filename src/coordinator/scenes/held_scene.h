@@ -8,7 +8,7 @@
 #include "coordinator/scenes/hot_region_balancer.h"
 #include "coordinator/scenes/region_copies.h"
 #include "coordinator/scenes/store_check.h"
-#include "coordinator/stored/roll_call.h"
+#include "coordinator/stored/store_search.h"
 #include "protocol/server_table.h"
 
 namespace ferry {
@@ -128,7 +128,7 @@ class HeldScene {
   }
   // Whether a push of it can be acknowledged.
   bool is_saved() const;
-  RollCall& roll_call() { return roll_call_; }
+  StoreSearch& store_search() { return store_search_; }
   // Null until its index has been read.
   const std::shared_ptr<const BlobHolds::SceneBlobs>& known_blobs() const { return known_blobs_; }
   // Call it at each review of a job that is to be traced.
@@ -241,7 +241,7 @@ class HeldScene {
   bool fullness_is_stale_ = false;
   Instant fullness_at_;
   StoreCheck store_check_;
-  RollCall roll_call_{context_};
+  StoreSearch store_search_{context_};
   ClaimCheck claim_check_;
   bool spares_textures_ = false;
   bool pages_on_demand_ = false;  // This and the next are as in the workers' plans.

@@ -187,7 +187,7 @@ std::string SceneLibrary::give_name(const Push& push, Election::Writes& writes) 
 void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiResponse response) {
   const std::string& name = push.request.name();
   const bool is_complete =
-      !scene.roll_call().holds_up(push.request.change_key(), scene.known_blobs()) &&
+      !scene.store_search().holds_up(push.request.change_key(), scene.known_blobs()) &&
       scene.is_saved() && response.wanted().empty();
   if (!is_complete && response.wanted().empty() && !scene.is_stored())
     context_.store.require_headway();
@@ -195,7 +195,7 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
   Election::Writes writes;
   std::string replaced;
   if (is_complete) {
-    scene.roll_call().forget(push.request.change_key());
+    scene.store_search().forget(push.request.change_key());
     if (takes_its_name(push)) replaced = give_name(push, writes);
     std::vector<std::string> subjects = {name, scene.record().index().id()};
     if (!replaced.empty()) subjects.push_back(replaced);

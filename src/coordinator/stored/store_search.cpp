@@ -1,4 +1,4 @@
-#include "coordinator/stored/roll_call.h"
+#include "coordinator/stored/store_search.h"
 
 namespace ferry {
 namespace {
@@ -8,7 +8,8 @@ constexpr uint64_t kBlobsInAPage = 500;
 
 }  // namespace
 
-bool RollCall::holds_up(uint64_t push, const std::shared_ptr<const BlobHolds::SceneBlobs>& blobs) {
+bool StoreSearch::holds_up(uint64_t push,
+                           const std::shared_ptr<const BlobHolds::SceneBlobs>& blobs) {
   StoreCatalog& store = context_.store;
   if (!store.exists()) return false;
   const Instant now = context_.runtime.now();
@@ -23,13 +24,13 @@ bool RollCall::holds_up(uint64_t push, const std::shared_ptr<const BlobHolds::Sc
   return store.link().trouble().empty() || now - last_headway_ < kLeastSilence;
 }
 
-void RollCall::look_for(std::vector<BlobId> ids) {
+void StoreSearch::look_for(std::vector<BlobId> ids) {
   FERRY_ASSERT(!is_busy());
   wanted_ = context_.store.begin_look();
   begin(std::make_shared<const BlobHolds::SceneBlobs>(BlobHolds::SceneBlobs{std::move(ids)}));
 }
 
-void RollCall::begin(const std::shared_ptr<const BlobHolds::SceneBlobs>& blobs) {
+void StoreSearch::begin(const std::shared_ptr<const BlobHolds::SceneBlobs>& blobs) {
   begun_ = wanted_;
   last_headway_ = context_.runtime.now();
   is_sparse_ = blobs->ids.size() * kBlobsInAPage < context_.store.blobs();
@@ -47,7 +48,7 @@ void RollCall::begin(const std::shared_ptr<const BlobHolds::SceneBlobs>& blobs) 
   context_.runtime.offload(Runtime::Pool::kDisk, divide, lifetime_.guard(start));
 }
 
-void RollCall::advance(Lane& lane) {
+void StoreSearch::advance(Lane& lane) {
   StoreCatalog& store = context_.store;
   for (size_t left = kMaxIdsPerCall / lanes_.size();
        !lane.ids.empty() && !store.is_unseen_since(lane.ids.back(), begun_); --left) {
@@ -63,14 +64,14 @@ void RollCall::advance(Lane& lane) {
   const std::string prefix = is_sparse_ ? own : own.substr(0, store.keys().blobs().size() + 1);
   store.link().list(
       prefix, std::max(lane.after, own),
-      lifetime_.guard(std::bind_front(&RollCall::take, this, std::ref(lane), prefix)));
+      lifetime_.guard(std::bind_front(&StoreSearch::take, this, std::ref(lane), prefix)));
 }
 
-void RollCall::advance_after(Duration pause, Lane& lane) {
+void StoreSearch::advance_after(Duration pause, Lane& lane) {
   context_.runtime.after(pause, lifetime_.guard([this, &lane] { advance(lane); }));
 }
 
-void RollCall::take(Lane& lane, const std::string& prefix, const ObjectStore::Answer& page) {
+void StoreSearch::take(Lane& lane, const std::string& prefix, const ObjectStore::Answer& page) {
   if (!page.ok()) return advance_after(kCostlyPeriod, lane);
   const StoreCatalog& store = context_.store;
   last_headway_ = context_.runtime.now();
@@ -90,7 +91,7 @@ void RollCall::take(Lane& lane, const std::string& prefix, const ObjectStore::An
   advance(lane);
 }
 
-void RollCall::conclude(Lane& lane) {
+void StoreSearch::conclude(Lane& lane) {
   StoreCatalog& store = context_.store;
   if (store.is_unseen_since(lane.ids.back(), begun_)) {
     const StoredBlob blob = store.find(lane.ids.back()).value();

@@ -7,9 +7,9 @@ namespace ferry {
 // Looks in the store for one scene's blobs, so that no push rests on what the catalog knew before
 // that push began. Any that is not there is doubted. It skips those that have been put or seen
 // since, so a new scene costs no call, and lists only the pages that have the others.
-class RollCall {
+class StoreSearch {
  public:
-  explicit RollCall(LeaderContext& context) : context_(context) {}
+  explicit StoreSearch(LeaderContext& context) : context_(context) {}
 
   // Whether the push, which its change key names, must wait. If so, the looking is under way.
   // `blobs` is null until they are known.
