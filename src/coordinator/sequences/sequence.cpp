@@ -11,12 +11,6 @@ constexpr size_t kMostInHand = 6;
 constexpr int kMostFailedFrames = 20;
 constexpr Duration kFirstRetry = 250ms;
 
-std::string body_of(SceneLibrary& library, const std::string& id) {
-  const auto scene = library.scenes().find(id);
-  if (scene == library.scenes().end() || scene->second.record().body().empty()) return id;
-  return scene->second.record().body();
-}
-
 }  // namespace
 
 Sequence::Sequence(SequenceContext& context, const pb::SequenceRecord& record, bool is_recorded)
@@ -39,27 +33,6 @@ Sequence::Sequence(SequenceContext& context, const pb::SequenceRecord& record, b
 
 bool Sequence::has_finished(uint32_t place) const {
   return place < begun_ && !in_hand_.contains(place);
-}
-
-std::string Sequence::path_of(uint32_t place) const {
-  return output_path(intended_.order(), frames_[place]);
-}
-
-bool Sequence::will_write(int frame, const std::string& path) const {
-  const auto found = std::ranges::lower_bound(frames_, frame);
-  if (found == frames_.end() || *found != frame) return false;
-  const auto place = static_cast<uint32_t>(found - frames_.begin());
-  return !has_finished(place) && path_of(place) == path;
-}
-
-// Two patterns that differ may agree for some frames, as ### and #### do from 1000 on.
-bool Sequence::shares_a_file_with(const Sequence& other) const {
-  std::vector<int> both;
-  std::ranges::set_intersection(frames_, other.frames_, std::back_inserter(both));
-  const auto is_shared = [&](int frame) {
-    return output_path(intended_.order(), frame) == output_path(other.intended_.order(), frame);
-  };
-  return !both.empty() && (is_shared(both.front()) || is_shared(both.back()));
 }
 
 bool Sequence::adopt(const pb::JobRecord& job) {
@@ -128,7 +101,6 @@ void Sequence::review(Allowance& allowance, std::span<const Sequence* const> ear
   }
 }
 
-// The sequence that was submitted last must be the last to write a file.
 void Sequence::take_frames(uint32_t wanted, std::span<const Sequence* const> earlier) {
   holdup_.clear();
   auto ready = std::ranges::count_if(in_hand_, [](const auto& entry) {
@@ -139,13 +111,8 @@ void Sequence::take_frames(uint32_t wanted, std::span<const Sequence* const> ear
       holdup_ = fmt::format("it waits for its client to send frame {}", frames_[begun_]);
       return;
     }
-    const std::string path = path_of(begun_);
-    for (const Sequence* other : earlier) {
-      if (!other->will_write(frames_[begun_], path)) continue;
-      holdup_ = fmt::format("sequence {0} is to write {1} first; `ferry cancel {0}` ends that one",
-                            other->number(), path);
-      return;
-    }
+    holdup_ = why_it_may_not_write(begun_, earlier);
+    if (!holdup_.empty()) return;
     in_hand_.try_emplace(begun_++);
   }
 }
@@ -191,17 +158,6 @@ void Sequence::take_step(uint32_t place, Frame& frame, Allowance& allowance) {
   }
 }
 
-template <typename Then>
-auto Sequence::resuming(uint32_t place, Then then) {
-  in_hand_.at(place).busy_since = context_.leader.runtime.now();
-  return lifetime_.guard([this, place, then = std::move(then)](auto result) {
-    if (is_ending()) return;
-    Frame& frame = in_hand_.at(place);
-    frame.busy_since.reset();
-    then(frame, std::move(result));
-  });
-}
-
 void Sequence::go_on(Frame& frame, Step step) {
   frame.step = step;
   frame.trouble.clear();
@@ -220,17 +176,6 @@ void Sequence::try_later(Frame& frame, const std::string& trouble) {
 void Sequence::start_again(Frame& frame) {
   context_.discard(std::exchange(frame.job, 0));
   go_on(frame, Step::kRead);
-}
-
-// It goes by the scene's body, since the scene's other shots change no pixel of this one.
-Outputs::Target Sequence::target_of(uint32_t place, const pb::JobRecord& job,
-                                    uint64_t kernel) const {
-  const pb::SequenceOrder& order = intended_.order();
-  const std::string& shot = job.recipe().empty() ? job.shot().id() : job.recipe();
-  const std::string recipe =
-      fmt::format("{} {} {:016x} {}{}", body_of(context_.library, job.scene()), shot, kernel,
-                  order.denoise(), order.denoising().SerializeAsString());
-  return {path_of(place), BlobId::of(bytes_of(recipe)), denoising_of(order), job.bare_shot()};
 }
 
 void Sequence::read(uint32_t place) {
@@ -252,24 +197,6 @@ void Sequence::read(uint32_t place) {
         resuming(place, take));
   };
   context_.board.shots().read(reel->needs().shot(), resuming(place, make));
-}
-
-void Sequence::look_for(uint32_t place, const Frame& frame) {
-  const LeaderContext& leader = context_.leader;
-  if (!leader.options.outputs) {
-    return try_later(
-        in_hand_.at(place),
-        fmt::format("the leader, {}, was started without --outputs", leader.options.name));
-  }
-  leader.options.outputs->look_for(
-      target_of(place, frame.order.record, leader.farm.kernel()),
-      resuming(place, [this, place](Frame& same, const Outputs::Answer& answer) {
-        if (!answer.trouble.empty()) return try_later(same, answer.trouble);
-        if (same.job != 0) same.order = {};
-        if (!answer.is_there) return go_on(same, same.job != 0 ? Step::kAwait : Step::kEnter);
-        if (same.job == 0) intended_.set_unchanged(intended_.unchanged() + 1);
-        finish(place);
-      }));
 }
 
 void Sequence::enter(uint32_t place, const Frame& frame) {
@@ -312,18 +239,6 @@ void Sequence::await(uint32_t place, Frame& frame) try {
   if (!job.needs_tracing()) frame.step = Step::kWrite;
 } catch (const NotYetKnown&) {
   frame.next_try = context_.leader.runtime.now() + kUpkeepPeriod;
-}
-
-void Sequence::write(uint32_t place, const Frame& frame) {
-  const pb::JobRecord& job = job_of(frame)->record();
-  context_.leader.options.outputs->write(
-      frame.job, target_of(place, job, job.kernel()),
-      resuming(place, [this, place](Frame& same, const Outputs::Answer& answer) {
-        if (!answer.is_there) return try_later(same, answer.trouble);
-        ++traced_;
-        last_traced_ = context_.leader.runtime.now();
-        finish(place);
-      }));
 }
 
 void Sequence::fail(uint32_t place, const std::string& why, bool is_bad_input) {

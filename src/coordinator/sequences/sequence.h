@@ -60,7 +60,6 @@ class Sequence : public RecordedSequence {
   };
 
   bool has_finished(uint32_t place) const;
-  std::string path_of(uint32_t place) const;
   const Job* job_of(const Frame& frame) const;
   bool is_traced(const Frame& frame) const;
   void take_frames(uint32_t wanted, std::span<const Sequence* const> earlier);
@@ -72,14 +71,18 @@ class Sequence : public RecordedSequence {
   void go_on(Frame& frame, Step step);
   void try_later(Frame& frame, const std::string& trouble);
   void start_again(Frame& frame);
-  Outputs::Target target_of(uint32_t place, const pb::JobRecord& job, uint64_t kernel) const;
   void read(uint32_t place);
-  void look_for(uint32_t place, const Frame& frame);
   void enter(uint32_t place, const Frame& frame);
   void await(uint32_t place, Frame& frame);
-  void write(uint32_t place, const Frame& frame);
   void fail(uint32_t place, const std::string& why, bool is_bad_input);
   void finish(uint32_t place);
+
+  // These are in sequence_files.cpp.
+  std::string path_of(uint32_t place) const;
+  std::string why_it_may_not_write(uint32_t place, std::span<const Sequence* const> earlier) const;
+  Outputs::Target target_of(uint32_t place, const pb::JobRecord& job, uint64_t kernel) const;
+  void look_for(uint32_t place, const Frame& frame);
+  void write(uint32_t place, const Frame& frame);
 
   uint32_t count_finished() const;
   void describe_state(pb::JobInfo& info) const;
@@ -96,5 +99,16 @@ class Sequence : public RecordedSequence {
   Instant last_traced_;
   uint32_t traced_ = 0;
 };
+
+template <typename Then>
+auto Sequence::resuming(uint32_t place, Then then) {
+  in_hand_.at(place).busy_since = context_.leader.runtime.now();
+  return lifetime_.guard([this, place, then = std::move(then)](auto result) {
+    if (is_ending()) return;
+    Frame& frame = in_hand_.at(place);
+    frame.busy_since.reset();
+    then(frame, std::move(result));
+  });
+}
 
 }  // namespace ferry
