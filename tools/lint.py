@@ -13,6 +13,7 @@ from collections.abc import Iterator
 
 from check_control_flow import check_control_flow
 from check_layers import check_layers
+from check_names import repeated_names
 from check_units import borrowed_locals
 
 TOOLS = pathlib.Path(__file__).resolve().parent
@@ -56,6 +57,10 @@ def check_length(root):
         lines = len((root / path).read_text().splitlines())
         if lines > MAX_LINES:
             yield f"{path}: has {lines} lines, and may have {MAX_LINES}; split it by concept"
+
+
+def check_names(root: pathlib.Path) -> Iterator[str]:
+    return repeated_names(root, code_files(root, ".h", ".cpp"))
 
 
 def check_libm(root):
@@ -145,6 +150,7 @@ CHECKS = {
     "layers": check_layers,
     "control": check_control_flow,
     "length": check_length,
+    "names": check_names,
     "libm": check_libm,
     "format": check_format,
     "planted": check_planted,

@@ -81,6 +81,14 @@ class Lint(FerryTest):
     def test_length(self):
         self.assert_catches("length", "tests/a.py", "\n" * 600, "\n" * 601, "601 lines")
 
+    def test_names(self):
+        source = "namespace ferry {\n%s\n}  // namespace ferry\n"
+        self.write("src/worker/a.h", source % "class Call {\n  struct Lane {};\n};")
+        sound = source % "class Call;\nenum class Call : int;\nstruct Lane {};\nnamespace {\nclass Call {};\n}  // namespace"
+        for again in "class Call {\n};", "struct Call final : Base {};", "class Call\n    : Base {};", "enum class Call { kOne };":
+            with self.subTest(again):
+                self.assert_catches("names", "src/coordinator/a.cpp", sound, source % again, "ferry::Call is also defined")
+
     def test_libm(self):
         def build():
             (self.folder / "build/src/base").mkdir(parents=True, exist_ok=True)
