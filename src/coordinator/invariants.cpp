@@ -158,7 +158,8 @@ void Invariants::check_lists(const JobBoard& board) {
   std::ranges::copy_if(board.list_.jobs_, std::back_inserter(told), is_known);
   std::erase(listed, 0);
   expect(told == listed, "workers are told to keep the tiles of every job that is not evicted");
-  for (const auto& [key, number] : board.numbers_by_key_) {
+  for (const auto& [key, number] : board.keys_.all()) {
+    if (board.is_a_sequence(number)) continue;
     const pb::JobRecord* record = board.record_of(number);
     expect(record != nullptr && record->request_key() == key,
            "a request key leads to a job that has it");

@@ -17,7 +17,7 @@ inline constexpr const char* kApiVersionHeader = "ferry-api-version";
 // Raise it if the last release would misread or delete anything that this one keeps in etcd, on
 // workers' disks or in the store. That release then refuses to lead the farm or restore its
 // backups.
-inline constexpr uint32_t kFarmFormat = 1;
+inline constexpr uint32_t kFarmFormat = 2;
 
 // Each record of a job or a scene has this. A record without it is from before the first release.
 inline constexpr uint32_t kRecordFormat = 1;

@@ -58,16 +58,30 @@ SequenceSender::SequenceSender(const SequenceOptions& options, const FramesOptio
 }
 
 size_t SequenceSender::furthest_behind() const {
-  return std::ranges::min_element(sequences_, {}, &Sequence::sent) - sequences_.begin();
+  return std::ranges::min_element(sequences_, {}, &Sequence::next) - sequences_.begin();
 }
 
 // If one sequence cannot be completed, all are cancelled. The files that they have written stay.
+// But sequences that an earlier command had acknowledged owe nothing to a repeat that fails.
+void SequenceSender::cancel_all(FarmClient& farm) const {
+  const auto lacks_frames = [&](const Sequence& one) {
+    return one.sent() > 0 && one.sent() < frames_.size();
+  };
+  if (order_.may_be_a_retry() && std::ranges::none_of(sequences_, lacks_frames)) return;
+  for (const Sequence& one : sequences_) {
+    if (one.sent() == 0 || one.info.state() >= pb::JobInfo::DONE) continue;
+    pb::ApiRequest request;
+    request.mutable_cancel()->set_job(one.info.job());
+    if (farm.ask_once(request).has_job())
+      print_note("Sequence {} is cancelled, at frame {}.\n", one.info.job(), next_frame());
+  }
+}
+
 std::vector<uint32_t> SequenceSender::send(FarmClient& farm, const Source& source) {
   if (look_up_farm(farm).outputs().empty() && !order_.may_be_a_retry()) throw BadInput(kNoOutputs);
   const std::string resume =
       fmt::format("Repeat this with --request-key {} to go on from there.", order_.request_key());
   const OnInterruption note = say_if_interrupted("The farm may have some frames. " + resume);
-  const auto next_frame = [&] { return frames_[sequences_[furthest_behind()].sent()]; };
   try {
     send_all(farm, source);
   } catch (const RefusedForNow& refusal) {
@@ -75,13 +89,7 @@ std::vector<uint32_t> SequenceSender::send(FarmClient& farm, const Source& sourc
     throw RefusedForNow("sequence {} stops before frame {}: {}. {}", sequences_.front().info.job(),
                         next_frame(), refusal.what(), resume);
   } catch (const Error&) {
-    for (const Sequence& one : sequences_) {
-      if (one.sent() == 0 || one.info.state() >= pb::JobInfo::DONE) continue;
-      pb::ApiRequest request;
-      request.mutable_cancel()->set_job(one.info.job());
-      if (farm.ask_once(request).has_job())
-        print_note("Sequence {} is cancelled, at frame {}.\n", one.info.job(), next_frame());
-    }
+    cancel_all(farm);
     throw;
   }
   std::vector<uint32_t> numbers;
@@ -91,8 +99,9 @@ std::vector<uint32_t> SequenceSender::send(FarmClient& farm, const Source& sourc
 }
 
 void SequenceSender::send_all(FarmClient& farm, const Source& source) {
-  for (int pushes = 1; sequences_[furthest_behind()].sent() < frames_.size();) {
-    check_not_abandoned(sequences_[furthest_behind()].info);
+  for (int pushes = 1; sequences_[furthest_behind()].next < frames_.size();) {
+    if (const Sequence& own = sequences_[furthest_behind()]; own.sent() < frames_.size())
+      check_not_abandoned(own.info);
     try {
       send_some(farm, source, furthest_behind());
       pushes = 1;
@@ -105,19 +114,18 @@ void SequenceSender::send_all(FarmClient& farm, const Source& source) {
   }
 }
 
-// The first request has one frame, so that the farm starts at once. Its answer says how many
-// frames an earlier try has sent.
+// The first request has one frame, so that the farm starts at once.
 void SequenceSender::send_some(FarmClient& farm, const Source& source, size_t pass) {
   Sequence& own = sequences_[pass];
-  const Frame first = source.read(pass, frames_[own.sent()]);
+  const Frame first = source.read(pass, frames_[own.next]);
   pb::SubmitRequest request = first.request;
   request.set_request_key(own.request_key);
   pb::SequenceOrder& order = *request.mutable_sequence() = own.terms;
-  order.set_first(own.sent());
+  order.set_first(own.next);
   size_t bytes = request.shot().size();
   order.add_shots()->swap(*request.mutable_shot());
-  for (size_t next = own.sent() + 1;
-       own.sent() > 0 && next < frames_.size() && bytes < kMostShotBytesInARequest &&
+  for (size_t next = own.next + 1;
+       own.next > 0 && next < frames_.size() && bytes < kMostShotBytesInARequest &&
        source.has_the_same_scene(frames_[next]);
        ++next) {
     Frame frame = source.read(pass, frames_[next]);
@@ -125,10 +133,14 @@ void SequenceSender::send_some(FarmClient& farm, const Source& source, size_t pa
     bytes += frame.request.shot().size();
     order.add_shots()->swap(*frame.request.mutable_shot());
   }
-  const bool is_new = own.sent() == 0;
+  const bool is_new = own.next == 0;
+  const uint32_t end = own.next + order.shots_size();
   own.info = submit_job(farm, std::move(request), *first.images);
-  if (is_new && own.sent() > 1) source.versions.began_at(own.info.submitted_at());
-  if (is_new && !order_.detaches()) {
+  own.next = min(end, own.sent());
+  if (is_new && own.sent() > 1) {
+    print_note("Sequence {} has {} frames already. They are read again, and must be the same.\n",
+               own.info.job(), own.sent());
+  } else if (is_new && !order_.detaches()) {
     print_note("Submitted sequence {}{}.\n", own.info.job(),
                sequences_.size() > 1 ? ", for " + own.terms.write() : "");
   }
@@ -138,8 +150,7 @@ void SequenceSender::send_some(FarmClient& farm, const Source& source, size_t pa
 // freed once its last pass is written.
 bool SequenceSender::await_room(FarmClient& farm, const std::string& refusal) {
   if (!has_waited_) {
-    print_note("Frame {} waits for earlier frames to be written: {}.\n",
-               frames_[sequences_[furthest_behind()].sent()], refusal);
+    print_note("Frame {} waits for earlier frames to be written: {}.\n", next_frame(), refusal);
   }
   has_waited_ = true;
   for (auto one = sequences_.rbegin(); one != sequences_.rend(); ++one) {

@@ -19,6 +19,9 @@ struct SequenceOptions {
 
 // Sends the frames of a sequence for each pass to the farm, which traces the first while the later
 // ones are read. The sequences go in step, so that one reading of a frame serves them all.
+//
+// A command that repeats a request key reads and sends every frame again, from the first. The farm
+// compares each with the one that it has, so no sequence has frames of two versions.
 class SequenceSender {
  public:
   // One frame's scene and shot, as a job would be submitted.
@@ -33,7 +36,6 @@ class SequenceSender {
     std::function<bool(int frame)> has_the_same_scene;
     // Has the next reading push its scene again. Returns false if it is not this client's to push.
     std::function<bool()> forget;
-    FileVersions& versions;
   };
 
   // Throws BadInput if the frames, a path or the other options do not make sequences.
@@ -52,10 +54,13 @@ class SequenceSender {
     std::string request_key;
     pb::SequenceOrder terms;
     pb::JobInfo info;
+    uint32_t next = 0;  // The place of the first frame that this command has yet to send.
   };
 
   size_t furthest_behind() const;
-  bool has_begun() const { return sequences_.front().sent() > 0; }
+  int next_frame() const { return frames_[sequences_[furthest_behind()].next]; }
+  bool has_begun() const { return sequences_.front().next > 0; }
+  void cancel_all(FarmClient& farm) const;
   void send_some(FarmClient& farm, const Source& source, size_t pass);
   void send_all(FarmClient& farm, const Source& source);
   bool await_room(FarmClient& farm, const std::string& refusal);

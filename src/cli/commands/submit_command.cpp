@@ -185,8 +185,8 @@ void submit_sequence(const SubmitOptions& options) {
     scenes.forget();
     return is_local_scene(options.scene);
   };
-  const std::vector<uint32_t> numbers = sender.value().send(
-      farm, {read, [&](int frame) { return scenes.has(frame); }, forget, options.shot.versions()});
+  const std::vector<uint32_t> numbers =
+      sender.value().send(farm, {read, [&](int frame) { return scenes.has(frame); }, forget});
   if (options.order.detaches()) fmt::print("{}\n", fmt::join(numbers, "\n"));
   for (const uint32_t number : numbers) options.order.await(farm, number, start);
 }

@@ -297,14 +297,19 @@ void ApiHandler::require_workers_for(const Submission& submission) const {
   if (!context_.store.exists() || !submission.packed) membership_.require_writers();
 }
 
+bool ApiHandler::is_a_repeat(const Submission& submission) const {
+  if (submission.accept) return submission.repeats_a_reel;
+  return board_.twin_of(submission.record) != nullptr;
+}
+
 // A job is recorded only after all that it needs has been synced on two workers, or else is in the
 // store or in etcd.
 void ApiHandler::secure_blobs(const Submission& submission, const Reply& reply) {
   const pb::JobRecord& record = submission.record;
-  if (board_.twin_of(record) == nullptr) {
+  if (!is_a_repeat(submission)) {
     require_workers_for(submission);
     // Nothing is stored for a job that would be refused, unless an accepted one has lost it.
-    if (submission.needs_a_place && !board_.awaits_shot(blob_id(record.shot())))
+    if (!submission.accept && !board_.awaits_shot(blob_id(record.shot())))
       board_.check_room(record);
   }
   std::vector<BlobId> own_images;
@@ -366,7 +371,7 @@ void ApiHandler::settle_size(const pb::BlobRef& image, const Reply& reply) {
 
 void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
   // A worker may have gone while the holders of the images were asked.
-  if (board_.twin_of(submission.record) == nullptr) require_workers_for(submission);
+  if (!is_a_repeat(submission)) require_workers_for(submission);
   const auto record_job = [this, submission, reply](const std::string& error) {
     // A shot that is not for etcd goes to the store, though no job waits for one in trouble.
     const BlobId shot = blob_id(submission.record.shot());

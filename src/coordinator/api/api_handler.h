@@ -28,8 +28,7 @@ class ApiHandler {
     RecordedShots::Packed packed;  // Null if etcd is not to have the shot.
     // If it is set, it is called once the blobs are safe, and no job is made.
     std::function<void(const Reply&)> accept;
-    // A sequence's later frames need none in the queue, since they become jobs only in their turn.
-    bool needs_a_place = true;
+    bool repeats_a_reel = false;
   };
   struct SequenceRequest;
 
@@ -39,14 +38,18 @@ class ApiHandler {
   void submit(pb::SubmitRequest request, const Reply& reply);
   void complete_shot(pb::SubmitRequest request, const Reply& reply);  // api_handler_shots.cpp
   void submit_frame(const pb::SubmitRequest& request, const Reply& reply);
-  // These three are in api_handler_sequences.cpp.
+  // These five are in api_handler_sequences.cpp.
   void submit_sequence(pb::SubmitRequest request, const Reply& reply);
-  void take_next_reel(const std::shared_ptr<const SequenceRequest>& asked, const Reply& reply);
+  void take_frames(const std::shared_ptr<const SequenceRequest>& asked, uint32_t place,
+                   const Reply& reply);
+  uint32_t pass_repeated_frames(const SequenceRequest& asked, const Sequence& twin, uint32_t place);
+  uint32_t accept_reel(const SequenceRequest& asked, const NewReel& reel);
   void secure_reel(const std::shared_ptr<const SequenceRequest>& asked,
                    const std::shared_ptr<const NewReel>& reel, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
   void check_names(const Submission& submission, const std::shared_ptr<const Shot>& shot,
                    const pb::BlobRef& index, const Reply& reply);
+  bool is_a_repeat(const Submission& submission) const;
   void secure_blobs(const Submission& submission, const Reply& reply);
   void settle_size(const pb::BlobRef& image, const Reply& reply);
   void require_workers_for(const Submission& submission) const;

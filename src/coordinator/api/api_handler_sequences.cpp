@@ -1,5 +1,6 @@
 // How ApiHandler takes a sequence's frames. Each reel goes through the steps that a job's shot and
 // images do, and the request is answered once etcd has all the frames that it brings.
+// Frames that the farm has already are compared with what it recorded of them.
 
 #include "coordinator/api/api_handler.h"
 #include "coordinator/schedule/job_fit.h"
@@ -7,9 +8,28 @@
 namespace ferry {
 
 struct ApiHandler::SequenceRequest {
+  uint32_t first() const { return request.sequence().first(); }
+  uint32_t end() const { return first() + static_cast<uint32_t>(digests.size()); }
+  std::span<const uint64_t> digests_of(const pb::ReelRecord& reel) const {
+    return std::span(digests).subspan(first_of(reel) - first(), reel.count());
+  }
+  [[noreturn]] void refuse(const Sequence& twin, uint32_t place) const {
+    if (twin.digests().at(place)) {
+      throw BadInput(
+          "the request key belongs to sequence {}, which is another order: its frame {} has "
+          "another scene or shot; use a new key",
+          twin.number(), frames[place]);
+    }
+    throw BadInput(
+        "the request key belongs to sequence {}, and the farm cannot tell whether its frame {} is "
+        "this one; wait for that sequence, or use a new key",
+        twin.number(), frames[place]);
+  }
+
   pb::SubmitRequest request;
-  std::vector<int> frames;
-  Instant due;  // By then the client has been told to ask again.
+  std::vector<int> frames;        // Of the whole sequence.
+  std::vector<uint64_t> digests;  // Of those that the request brings.
+  Instant due;                    // By then the client has been told to ask again.
 };
 
 // Outputs that hang must not stop a submit, so they are given only a moment to object.
@@ -17,9 +37,17 @@ void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) 
   if (request.supersedes() != 0 || request.transient())
     throw BadInput("a sequence cannot be transient, or supersede a job");
   std::vector<int> frames = check_sequence_order(request.sequence());
-  const auto asked = std::make_shared<const SequenceRequest>(SequenceRequest{
-      std::move(request), std::move(frames), context_.runtime.now() + Reply::kTimeout});
-  if (sequences_.twin_of(asked->request) != nullptr) return take_next_reel(asked, reply);
+  const Sequence* twin = sequences_.twin_of(request);
+  // As for a job, a name that has been removed can only mean the scene that it meant then.
+  if (twin != nullptr && !BlobId::parse(request.scene()) &&
+      request.scene() == twin->intended().scene_name())
+    request.set_scene(twin->intended().scene());
+  std::vector<uint64_t> digests =
+      FrameDigests::of(request, end_of(request.sequence(), frames.size()));
+  const auto asked = std::make_shared<const SequenceRequest>(
+      SequenceRequest{std::move(request), std::move(frames), std::move(digests),
+                      context_.runtime.now() + Reply::kTimeout});
+  if (twin != nullptr) return take_frames(asked, asked->first(), reply);
 
   const std::shared_ptr<Outputs>& outputs = context_.options.outputs;
   if (!outputs) throw BadInput(kNoOutputs);
@@ -35,7 +63,7 @@ void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) 
         if (*is_judged) return;
         *is_judged = true;
         if (!answer.trouble.empty()) throw BadInput("{}", answer.trouble);
-        take_next_reel(asked, reply);
+        take_frames(asked, asked->first(), reply);
       }));
   pb::SequenceOrder order = asked->request.sequence();
   order.clear_shots();
@@ -43,22 +71,28 @@ void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) 
   context_.runtime.after(kReportingTime, [judge] { judge({}); });
 }
 
-void ApiHandler::take_next_reel(const std::shared_ptr<const SequenceRequest>& asked,
-                                const Reply& reply) {
-  const pb::SequenceOrder& order = asked->request.sequence();
-  const uint32_t end = end_of(order, asked->frames.size());
-  uint32_t sent = 0;
-  if (Sequence* twin = sequences_.twin_of(asked->request)) {
+// The request's frames before `place` have been dealt with.
+void ApiHandler::take_frames(const std::shared_ptr<const SequenceRequest>& asked, uint32_t place,
+                             const Reply& reply) {
+  Sequence* twin = sequences_.twin_of(asked->request);
+  const uint32_t sent = twin != nullptr ? twin->intended().sent() : 0;
+  if (twin != nullptr) {
     twin->hear_its_client();
-    sent = twin->intended().sent();
-    if (twin->is_ending() || sent >= end) return show_job(twin->number(), reply);
+    place = pass_repeated_frames(*asked, *twin, place);
+    if (place >= sent && twin->is_ending()) return show_job(twin->number(), reply);
   }
-  if (context_.runtime.now() > asked->due) throw NotYetKnown("the frames are being recorded");
-  if (sent < order.first()) {
+  if (sent < place) {
     throw BadInput("the farm has {} frames of the sequence, and the request begins after {}", sent,
-                   order.first());
+                   place);
   }
-  const HeldScene& scene = library_.find_by_id(asked->request.scene());
+  if (place == asked->end()) return show_job(twin->number(), reply);
+  if (context_.runtime.now() > asked->due) throw NotYetKnown("the frames are being recorded");
+
+  const bool is_repeated = place < sent;
+  const uint32_t limit =
+      is_repeated ? min(asked->end(), end_of(*twin->reel_with(place))) : asked->end();
+  const std::string& id = asked->request.scene();
+  const HeldScene& scene = is_repeated ? library_.find_kept(id) : library_.find_by_id(id);
   scene.require_readable();
   const auto take = lifetime_.guard(reply.catching([this, asked, reply](Result<NewReel> reel) {
     if (!reel.value) throw BadInput("{}", reel.error);
@@ -66,35 +100,77 @@ void ApiHandler::take_next_reel(const std::shared_ptr<const SequenceRequest>& as
   }));
   library_.load_index(
       scene.record().index(), reply,
-      lifetime_.guard([this, asked, sent, take, record = scene.record()](const auto& index) {
+      lifetime_.guard([this, asked, place, limit, take,
+                       record = scene.record()](const auto& index) {
         context_.runtime.offload(
             Runtime::Pool::kCompute,
-            [=] { return make_reel(asked->request, asked->frames, sent, record, *index); }, take);
+            [=] { return make_reel(asked->request, asked->frames, place, limit, record, *index); },
+            take);
       }));
 }
 
-// A repeat of the request may be under way beside this one, and add the same frames first.
+// Throws BadInput if a frame is not the one that the farm has. Otherwise it returns the place of
+// the first that needs a reel: one that is new, that has lost an image, or that has no digest.
+uint32_t ApiHandler::pass_repeated_frames(const SequenceRequest& asked, const Sequence& twin,
+                                          uint32_t place) {
+  const uint32_t end = min(asked.end(), twin.intended().sent());
+  if (place >= end) return place;
+  sequences_.note_repeat(asked.request, twin);
+  for (const pb::ReelRecord* last = nullptr; place < end; ++place) {
+    const pb::ReelRecord* reel = twin.reel_with(place);
+    const std::optional<uint64_t> digest = twin.digests().at(place);
+    if (!digest && reel != nullptr && reel->needs().scene() == asked.request.scene()) break;
+    if (digest != asked.digests[place - asked.first()]) asked.refuse(twin, place);
+    if (reel != last && reel != nullptr && !twin.is_done_with(*reel) &&
+        board_.has_lost_blobs(reel->needs()))
+      break;
+    last = reel;
+  }
+  return place;
+}
+
 void ApiHandler::secure_reel(const std::shared_ptr<const SequenceRequest>& asked,
                              const std::shared_ptr<const NewReel>& reel, const Reply& reply) {
-  const bool is_new = sequences_.twin_of(asked->request) == nullptr;
-  if (is_new) {
+  const pb::JobRecord& needs = reel->record.needs();
+  const Sequence* twin = sequences_.twin_of(asked->request);
+  const bool is_repeated = twin != nullptr && first_of(reel->record) < twin->intended().sent();
+  if (twin == nullptr) {
     check_fit(reel->first.record, &library_.find_kept(asked->request.scene()), membership_);
     if (membership_.can_take_new_data()) board_.check_room(reel->first.record);
-  } else {
-    check_fit(reel->record.needs(), &library_.find_kept(asked->request.scene()), membership_);
+  } else if (!is_repeated) {
+    check_fit(needs, &library_.find_kept(asked->request.scene()), membership_);
   }
   const auto accept = [this, asked, reel](const Reply& holding) {
-    const Sequence* twin = sequences_.twin_of(asked->request);
-    const uint32_t sent = twin != nullptr ? twin->intended().sent() : 0;
-    if (sent == first_of(reel->record) && (twin == nullptr || !twin->is_ending())) {
-      library_.find_by_id(asked->request.scene());  // It throws if the scene has been removed.
-      sequences_.add(asked->request, *reel);
-    }
-    take_next_reel(asked, holding);
+    take_frames(asked, accept_reel(*asked, *reel), holding);
   };
-  const pb::JobRecord& needs = reel->record.needs();
-  secure_blobs({needs, reel->first.shot, reel->first.packed, accept, is_new},
+  secure_blobs({needs, reel->first.shot, reel->first.packed, accept, is_repeated},
                holding_blobs(needs, reply));
+}
+
+// Returns the place from which to go on. Another request with this key may be under way, and have
+// added the same frames first, or other ones.
+uint32_t ApiHandler::accept_reel(const SequenceRequest& asked, const NewReel& reel) {
+  Sequence* twin = sequences_.twin_of(asked.request);
+  const uint32_t first = first_of(reel.record);
+  const uint32_t end = end_of(reel.record);
+  const std::span<const uint64_t> digests = asked.digests_of(reel.record);
+  const uint32_t sent = twin != nullptr ? twin->intended().sent() : 0;
+  if (first >= sent) {
+    if (first > sent || (twin != nullptr && twin->is_ending())) return first;
+    library_.find_by_id(asked.request.scene());  // It throws if the scene has been removed.
+    sequences_.add(asked.request, reel, digests);
+    return end;
+  }
+  if (const pb::ReelRecord* kept = twin->reel_with(first);
+      !twin->digests().at(first) && kept != nullptr && is_the_same_reel(*kept, reel.record)) {
+    Election::Writes writes;
+    twin->digests().record(twin->number(), first, digests, writes);
+    twin->save(std::move(writes));
+  }
+  for (uint32_t place = first; place < min(end, sent); ++place) {
+    if (twin->digests().at(place) != digests[place - first]) asked.refuse(*twin, place);
+  }
+  return min(end, sent);
 }
 
 }  // namespace ferry

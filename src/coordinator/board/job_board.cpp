@@ -108,7 +108,7 @@ bool JobBoard::load_some() {
 
 // Call it in the jobs' listing order, so that a restart takes over from the job before it.
 void JobBoard::note_names(const pb::JobRecord& record) {
-  if (record.sequence() == 0) numbers_by_key_[record.request_key()] = record.number();
+  if (record.sequence() == 0) keys_.give(record.request_key(), record.number());
   for (const uint32_t earlier : record.restarts()) restarted_[earlier] = record.number();
 }
 
@@ -179,8 +179,10 @@ const pb::JobRecord* JobBoard::record_of(uint32_t number) const {
 }
 
 const pb::JobRecord* JobBoard::record_with_key(const std::string& key) const {
-  const auto found = numbers_by_key_.find(key);
-  return found == numbers_by_key_.end() ? nullptr : record_of(found->second);
+  const uint32_t number = keys_.find(key);
+  if (is_a_sequence(number))
+    throw BadInput("the request key belongs to sequence {}; use a new key", number);
+  return record_of(number);
 }
 
 const pb::JobRecord* JobBoard::twin_of(pb::JobRecord asked) const {
@@ -435,9 +437,7 @@ void JobBoard::forget(uint32_t number) {
     const auto found = restarted_.find(earlier);
     if (found != restarted_.end() && found->second == number) restarted_.erase(found);
   }
-  // A job that was restarted, or taken back from the workers, may share its key with a later one.
-  const auto keyed = numbers_by_key_.find(record.request_key());
-  if (keyed != numbers_by_key_.end() && keyed->second == number) numbers_by_key_.erase(keyed);
+  keys_.take_back(record.request_key(), number);
   shots_.remove(jobs_.at(number).intended());
   list_.remove(jobs_.at(number).id());
   open_.forget(number);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/board/open_jobs.h"
+#include "coordinator/board/request_keys.h"
 #include "coordinator/board/retention.h"
 #include "coordinator/schedule/scheduler.h"
 
@@ -34,7 +35,9 @@ class JobBoard {
   // Finds the job that has the request key of `asked`, among those that are recorded or being
   // recorded, or returns null. Throws BadInput if that job is another frame than `asked`.
   const pb::JobRecord* twin_of(pb::JobRecord asked) const;
-  const pb::JobRecord* record_with_key(const std::string& key) const;  // Whatever its frame.
+  // The same, whatever the job's frame. Both throw BadInput if a sequence has the key.
+  const pb::JobRecord* record_with_key(const std::string& key) const;
+  RequestKeys& keys() { return keys_; }
 
   // Whether the job's shot or one of its images has no live copy.
   bool has_lost_blobs(const pb::JobRecord& job) const;
@@ -128,7 +131,7 @@ class JobBoard {
   // The last traced job and the last untraced job to be reviewed.
   uint32_t traced_cursor_ = 0;
   uint32_t untraced_cursor_ = 0;
-  std::map<std::string, uint32_t> numbers_by_key_;
+  RequestKeys keys_;
   std::map<uint32_t, uint32_t> restarted_;  // The latest number for each earlier one.
   std::map<uint32_t, pb::JobRecord> being_recorded_;
   std::map<std::pair<uint32_t, uint32_t>, std::pair<pb::JobRecord, BlobHold>> for_later_;

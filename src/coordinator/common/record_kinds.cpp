@@ -15,6 +15,7 @@ constexpr RecordKind kKinds[] = {
     {.prefix = "shots/", .is_restored = true},
     {.prefix = "sequences/", .is_copied = true, .is_restored = true},
     {.prefix = "reels/", .is_copied = true, .is_restored = true},
+    {.prefix = "digests/", .is_copied = true, .is_restored = true},
     {.prefix = "clock", .is_restored = true},
     // What is known of the objects in the folder.
     {.prefix = "condemned", .is_restored = true},

@@ -168,6 +168,7 @@ pb::JobRecord new_restart_record(const Job& unfinished) {
   record.set_paused(old.paused());
   record.set_sequence(old.sequence());
   record.set_frame(old.frame());
+  record.set_recipe(old.recipe());
   record.set_version(old.version());
   *record.mutable_restarts() = old.restarts();
   record.add_restarts(old.number());

@@ -49,7 +49,7 @@ bool Stamps::may_have_a_forgotten_copy(const std::string& key) const {
     return !context_.numbers.was_drawn_in_this_term(Job::number_in_key(key));
   return key.starts_with(NameTable::kPrefix) || key.starts_with(HeldScene::kPrefix) ||
          key.starts_with(HeldScene::kStandingPrefix) || key.starts_with(Membership::kPrefix) ||
-         key.starts_with(RecordedSequence::kPrefix) ||
+         key.starts_with(RecordedSequence::kPrefix) || key.starts_with(FrameDigests::kPrefix) ||
          key.starts_with(RecordedSequence::kReelPrefix) || key == SceneChanges::kKey;
 }
 

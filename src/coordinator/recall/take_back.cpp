@@ -44,6 +44,7 @@ class Mender {
     for (const auto& job : parse_records<pb::JobRecord>(entries_, Job::kPrefix))
       needed_scenes_.insert(HeldScene::kPrefix + job.scene());
     for_each_forgotten(RecordedSequence::kReelPrefix, &Mender::replace);
+    for_each_forgotten(FrameDigests::kPrefix, &Mender::replace);
     for_each_forgotten(RecordedSequence::kPrefix, &Mender::replace);
     for (const auto& reel : parse_records<pb::ReelRecord>(entries_, RecordedSequence::kReelPrefix))
       needed_scenes_.insert(HeldScene::kPrefix + reel.needs().scene());

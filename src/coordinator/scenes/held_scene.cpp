@@ -419,7 +419,7 @@ void HeldScene::set_standing(const pb::SceneStanding& standing, Election::Writes
   if (standing.SerializeAsString() == this->standing().SerializeAsString()) return;
   record_.set_name(standing.name());
   record_.set_removed(standing.removed());
-  is_shared_ = standing.is_shared();
+  standing_ = standing;
   restate_standing(writes);
 }
 
@@ -428,10 +428,9 @@ void HeldScene::restate_standing(Election::Writes& writes) const {
 }
 
 pb::SceneStanding HeldScene::standing() const {
-  pb::SceneStanding standing;
+  pb::SceneStanding standing = standing_;
   standing.set_name(record_.name());
   standing.set_removed(record_.removed());
-  standing.set_is_shared(is_shared_);
   return standing;
 }
 

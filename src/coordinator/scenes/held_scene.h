@@ -87,6 +87,7 @@ class HeldScene {
   }
   // Notes that it has been pushed for a job, which is yet to come.
   void expect_a_job() { expects_a_job_ = true; }
+  void expect_no_job() { expects_a_job_ = false; }
   bool expects_a_job() const { return expects_a_job_; }
   void unpin(uint32_t job) { pins_.erase(job); }
   const std::set<uint32_t>& pins() const { return pins_; }
@@ -196,7 +197,7 @@ class HeldScene {
   LeaderContext& context_;
   const Membership& membership_;
   pb::SceneRecord record_;
-  bool is_shared_ = false;
+  pb::SceneStanding standing_;
   RegionCopies copies_;
   uint64_t saved_revision_ = 0;  // The placement's revision when it was last saved.
   bool awaits_saving_ = false;

@@ -203,7 +203,10 @@ void SceneLibrary::answer_push(HeldScene& scene, const Push& push, pb::ApiRespon
   }
   scene.note_use();
   if (push.request.is_for_a_job()) scene.expect_a_job();
-  scene.set_standing(standing_after_push(scene.standing(), name, push.artist, is_complete), writes);
+  pb::SceneStanding standing =
+      standing_after_push(scene.standing(), name, push.artist, is_complete);
+  if (is_complete && !push.request.is_for_a_job()) standing.set_is_published(true);
+  scene.set_standing(standing, writes);
   if (is_complete) scene.restate_standing(writes);
   pb::SceneInfo& pushed = *response.mutable_scene() = info(scene);
   pushed.set_name(name);

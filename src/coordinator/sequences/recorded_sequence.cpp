@@ -92,7 +92,7 @@ const pb::ReelRecord* RecordedSequence::reel_with(uint32_t place) const {
   return &std::prev(after)->second;
 }
 
-bool RecordedSequence::has_finished(const pb::ReelRecord& reel) const {
+bool RecordedSequence::is_done_with(const pb::ReelRecord& reel) const {
   const auto is_in_it = [&](uint32_t place) {
     return first_of(reel) <= place && place < end_of(reel);
   };
@@ -115,7 +115,7 @@ void RecordedSequence::drop_reels() {
     if (!has_ended() && first_of(reel) >= record_.begun()) return;
     const bool awaits_the_next = !has_ended() && was_pushed_for_it(reel) &&
                                  context_.library.names().is_named(reel.needs().scene());
-    if (!has_finished(reel) || awaits_the_next) {
+    if (!is_done_with(reel) || awaits_the_next) {
       ++next;
       continue;
     }
@@ -126,19 +126,14 @@ void RecordedSequence::drop_reels() {
 }
 
 void RecordedSequence::drop(const pb::ReelRecord& reel) {
-  const std::string& id = reel.needs().scene();
   context_.board.release(reel.needs());
-  HeldScene& scene = context_.library.scenes().at(id);
+  HeldScene& scene = context_.library.scenes().at(reel.needs().scene());
   const auto is_its_own = [&](uint32_t pin) {
     const pb::JobRecord* job = context_.board.record_of(pin);
     return job != nullptr && job->sequence() == number();
   };
-  if (was_pushed_for_it(reel) && !context_.library.names().is_named(id) &&
-      !scene.record().removed() && !scene.expects_a_job() &&
-      std::ranges::all_of(scene.pins(), is_its_own)) {
-    if (scene.known_blobs()) scene.known_blobs()->are_of_a_frame = true;
-    context_.library.remove(scene, "");
-  }
+  if (was_pushed_for_it(reel) && std::ranges::all_of(scene.pins(), is_its_own))
+    context_.spent_scenes.free(scene, intended_.artist());
   context_.leader.history.write({{reel_key(reel), std::nullopt}});
 }
 

@@ -1,7 +1,9 @@
 #pragma once
 
 #include "coordinator/board/job_board.h"
+#include "coordinator/sequences/frame_digests.h"
 #include "coordinator/sequences/reel.h"
+#include "coordinator/sequences/spent_scenes.h"
 
 namespace ferry {
 
@@ -19,10 +21,12 @@ struct SequenceContext {
   JobBoard& board;
   const Runtime::Task on_news;  // Has the sequences reviewed without waiting for a tick.
   std::set<uint32_t> discarded;
+  SpentScenes spent_scenes{library};
 };
 
-// What etcd has of a sequence: its record, and the reels of the frames that it may yet need. A
-// reel keeps its scene, shot and images on the farm. Clients are shown only what has committed.
+// What etcd has of a sequence: its record, its frames' digests, and the reels of the frames that it
+// may yet need. A reel keeps its scene, shot and images on the farm. Clients are shown only what
+// has committed.
 class RecordedSequence {
  public:
   static constexpr const char* kPrefix = "sequences/";
@@ -42,6 +46,11 @@ class RecordedSequence {
   Duration kept_for() const;
   // By the place of their first frames.
   const std::map<uint32_t, pb::ReelRecord>& reels() const { return reels_; }
+  // Null if that has been dropped, or its record was lost.
+  const pb::ReelRecord* reel_with(uint32_t place) const;
+  bool is_done_with(const pb::ReelRecord& reel) const;
+  FrameDigests& digests() { return digests_; }
+  const FrameDigests& digests() const { return digests_; }
 
   // Takes a reel that etcd has. Throws BadInput if it is malformed, or the farm lacks its scene.
   void load(pb::ReelRecord reel);
@@ -60,8 +69,6 @@ class RecordedSequence {
  protected:
   RecordedSequence(SequenceContext& context, const pb::SequenceRecord& record, bool is_recorded);
 
-  // Null if its record was lost.
-  const pb::ReelRecord* reel_with(uint32_t place) const;
   void intend_ending(pb::JobRecord::Ending ending);
   // Drops the reels that it no longer needs, and frees the scenes that were pushed for them.
   void drop_reels();
@@ -71,12 +78,12 @@ class RecordedSequence {
   Lifetime lifetime_;
 
  private:
-  bool has_finished(const pb::ReelRecord& reel) const;
   bool was_pushed_for_it(const pb::ReelRecord& reel) const;
   void drop(const pb::ReelRecord& reel);
 
   pb::SequenceRecord record_;
   std::map<uint32_t, pb::ReelRecord> reels_;
+  FrameDigests digests_;
   Instant ended_since_;
 };
 

@@ -80,9 +80,9 @@ uint32_t end_of(const pb::SequenceOrder& order, size_t total) {
 }
 
 NewReel make_reel(const pb::SubmitRequest& request, std::span<const int> frames, uint32_t first,
-                  const pb::SceneRecord& scene, const SceneIndex& index) {
+                  uint32_t limit, const pb::SceneRecord& scene, const SceneIndex& index) {
   const pb::SequenceOrder& order = request.sequence();
-  const uint32_t end = min(end_of(order, frames.size()), first + kMostFramesInAReel);
+  const uint32_t end = min(limit, first + kMostFramesInAReel);
   pb::SubmitRequest one;
   one.set_request_key(request.request_key());
   one.set_artist(request.artist());
@@ -126,6 +126,12 @@ NewReel make_reel(const pb::SubmitRequest& request, std::span<const int> frames,
   *reel.record.mutable_edits() = blob_ref(BlobId::of(bytes_of(plain)), plain.size());
   reel.record.set_packed_edits(std::string(text_of(*RecordedShots::pack(bytes_of(plain)))));
   return reel;
+}
+
+bool is_the_same_reel(const pb::ReelRecord& one, const pb::ReelRecord& other) {
+  return first_of(one) == first_of(other) && one.needs().scene() == other.needs().scene() &&
+         one.needs().shot().id() == other.needs().shot().id() &&
+         one.edits().id() == other.edits().id();
 }
 
 JobWithShot job_of_frame(const pb::SequenceRecord& sequence, const pb::ReelRecord& reel,

@@ -29,10 +29,12 @@ inline uint32_t end_of(const pb::ReelRecord& reel) { return first_of(reel) + ree
 // The place after that of the last frame that the request brings.
 uint32_t end_of(const pb::SequenceOrder& order, size_t total);
 
-// Takes as many of the request's frames as fit in one reel, from the place `first` on. Throws
-// BadInput if one of them is no sound shot of the scene.
+// Takes as many of the request's frames as fit in one reel, from the place `first` on, and before
+// `limit`. Throws BadInput if one of them is no sound shot of the scene.
 NewReel make_reel(const pb::SubmitRequest& request, std::span<const int> frames, uint32_t first,
-                  const pb::SceneRecord& scene, const SceneIndex& index);
+                  uint32_t limit, const pb::SceneRecord& scene, const SceneIndex& index);
+// Whether two reels have the same frames, with the same scene and shots.
+bool is_the_same_reel(const pb::ReelRecord& one, const pb::ReelRecord& other);
 
 // Makes the job of one of the reel's frames, from the text of the reel's first shot.
 JobWithShot job_of_frame(const pb::SequenceRecord& sequence, const pb::ReelRecord& reel,

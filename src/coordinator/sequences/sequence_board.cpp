@@ -1,12 +1,14 @@
 #include "coordinator/sequences/sequence_board.h"
 
-#include "base/sampling/sampler.h"
+#include "base/frame_list.h"
 
 namespace ferry {
 namespace {
 
 // For all reels. A new leader reads them before it answers.
 constexpr uint64_t kRoomForReels = 64 * kMegabyte;
+// For the frames of all the sequences that are kept, each of which has a digest of eight bytes.
+constexpr uint32_t kMostKeptFrames = 4'000'000;
 // A sequence may have so many reels even on a crowded farm, or it would leave the workers idle.
 constexpr size_t kLeastReelsAhead = 8;
 
@@ -40,12 +42,6 @@ struct Holdings {
 
 uint32_t place_of_sequence(const Sequence* sequence) { return sequence->intended().place(); }
 
-uint64_t opening_of(const pb::SubmitRequest& request) {
-  const pb::SequenceOrder& order = request.sequence();
-  return hash_of(hash_text(request.scene()),
-                 hash_text(order.shots().empty() ? request.shot() : order.shots(0)));
-}
-
 pb::SequenceOrder terms_of(const pb::SequenceOrder& order) {
   pb::SequenceOrder terms;
   terms.set_frames(order.frames());
@@ -75,7 +71,7 @@ SequenceBoard::SequenceBoard(LeaderContext& context, BlobDirectory& directory,
   board.is_a_sequence = [this](uint32_t number) { return sequences_.contains(number); };
   load(entries);
   for (auto& [number, sequence] : sequences_) {
-    numbers_by_key_[sequence.record().request_key()] = number;
+    board.keys().give(sequence.record().request_key(), number);
     context.numbers.note(number);
     context.farm.raise_next_job(sequence.record().place() + 1);
     if (!sequence.is_at_rest()) restless_.push_back(&sequence);
@@ -93,18 +89,29 @@ void SequenceBoard::load(const Election::Entries& entries) {
       leader.runtime.warn("sequence {} is set aside: {}", LogField("job", record.number()),
                           error.what());
     }
-  for (auto entry = entries.lower_bound(Sequence::kReelPrefix);
-       entry != entries.end() && entry->first.starts_with(Sequence::kReelPrefix); ++entry)
-    try {
-      pb::ReelRecord reel;
-      Sequence* sequence =
-          reel.ParseFromString(entry->second) ? find(reel.needs().number()) : nullptr;
-      if (sequence == nullptr) throw BadInput("it is of no sequence");
-      sequence->load(std::move(reel));
-    } catch (const BadInput& error) {
-      leader.runtime.warn("the record {} is dropped: {}", entry->first, error.what());
-      leader.history.write_uncopied({{entry->first, std::nullopt}});
-    }
+  const auto load_all = [&]<typename Record>(const char* prefix, Record record, const auto& take) {
+    for (auto entry = entries.lower_bound(prefix);
+         entry != entries.end() && entry->first.starts_with(prefix); ++entry)
+      try {
+        if (!record.ParseFromString(entry->second)) throw BadInput("it is malformed");
+        take(record);
+      } catch (const BadInput& error) {
+        leader.runtime.warn("the record {} is dropped: {}", entry->first, error.what());
+        leader.history.write_uncopied({{entry->first, std::nullopt}});
+      }
+  };
+  const auto owner = [&](uint32_t number) -> Sequence& {
+    if (!sequences_.contains(number)) throw BadInput("it is of no sequence");
+    return sequences_.at(number);
+  };
+  load_all(Sequence::kReelPrefix, pb::ReelRecord(),
+           [&](const pb::ReelRecord& reel) { owner(reel.needs().number()).load(reel); });
+  load_all(FrameDigests::kPrefix, pb::DigestRecord(), [&](const pb::DigestRecord& run) {
+    Sequence& sequence = owner(run.sequence());
+    if (uint64_t{run.first()} + run.digests_size() > sequence.total())
+      throw BadInput("its frames are not the sequence's");
+    sequence.digests().load(run.first(), {run.digests().data(), size_t(run.digests_size())});
+  });
 }
 
 void SequenceBoard::adopt_jobs() {
@@ -121,6 +128,7 @@ void SequenceBoard::adopt_jobs() {
 // Among an artist's sequences, the highest priority has the places, and then the oldest.
 void SequenceBoard::review() {
   forget_discarded_jobs();
+  context_.spent_scenes.review();
   expire();
   std::erase_if(restless_, [](const Sequence* sequence) { return sequence->is_at_rest(); });
   std::map<std::string_view, Sequence::Allowance> allowances;
@@ -160,19 +168,23 @@ void SequenceBoard::forget_discarded_jobs() {
 
 void SequenceBoard::expire() {
   LeaderContext& leader = context_.leader;
-  if (leader.runtime.now() < next_expiry_ || sequences_.size() <= leader.options.limits.jobs / 2)
-    return;
+  if (leader.runtime.now() < next_expiry_) return;
   next_expiry_ = leader.runtime.now() + kUpkeepPeriod;
   const Sequence* oldest = nullptr;
+  uint64_t frames = 0;
   for (const auto& [number, sequence] : sequences_) {
+    frames += sequence.total();
     if (sequence.is_at_rest() && sequence.kept_for() == Duration{} &&
         (oldest == nullptr || place_of_sequence(&sequence) < place_of_sequence(oldest)))
       oldest = &sequence;
   }
-  if (oldest == nullptr) return;
+  if (oldest == nullptr ||
+      (sequences_.size() <= leader.options.limits.jobs / 2 && frames <= kMostKeptFrames / 2))
+    return;
   const uint32_t number = oldest->number();
   std::erase(restless_, oldest);
-  numbers_by_key_.erase(oldest->record().request_key());
+  context_.board.keys().take_back(oldest->record().request_key(), number);
+  oldest->digests().erase_records(number, leader.history);
   sequences_.erase(number);
   leader.history.write({{Sequence::record_key(number), std::nullopt}});
 }
@@ -183,21 +195,19 @@ Sequence* SequenceBoard::find(uint32_t number) {
 }
 
 Sequence* SequenceBoard::twin_of(const pb::SubmitRequest& request) {
-  if (const pb::JobRecord* job = context_.board.record_with_key(request.request_key())) {
+  const uint32_t number = context_.board.keys().find(request.request_key());
+  if (number == 0) return nullptr;
+  if (!sequences_.contains(number)) {
     throw BadInput("the request key belongs to job {}, which is no sequence; use a new key",
-                   job->number());
+                   number);
   }
-  const auto found = numbers_by_key_.find(request.request_key());
-  if (found == numbers_by_key_.end()) return nullptr;
-  Sequence& twin = sequences_.at(found->second);
+  Sequence& twin = sequences_.at(number);
   const pb::SequenceRecord& record = twin.intended();
   const bool is_the_same =
       request.refines() != 0
           ? record.refines() == request.refines() && record.samples() == request.samples()
-          : record.refines() == 0 &&
-                terms_of(request.sequence()).SerializeAsString() ==
-                    record.order().SerializeAsString() &&
-                (request.sequence().first() != 0 || record.opening() == opening_of(request));
+          : record.refines() == 0 && terms_of(request.sequence()).SerializeAsString() ==
+                                         record.order().SerializeAsString();
   if (!is_the_same || record.artist() != request.artist()) {
     throw BadInput("the request key belongs to sequence {}, which is another order; use a new key",
                    twin.number());
@@ -205,24 +215,32 @@ Sequence* SequenceBoard::twin_of(const pb::SubmitRequest& request) {
   return &twin;
 }
 
-void SequenceBoard::check_room_for_a_sequence(const std::string& artist) const {
+void SequenceBoard::note_repeat(const pb::SubmitRequest& request, const Sequence& twin) {
+  if (request.source() != 0 && twin.intended().has_many_scenes())
+    context_.spent_scenes.note_repeated(request.scene(), request.artist());
+}
+
+void SequenceBoard::check_room_for_a_sequence(const std::string& artist, size_t frames) const {
   const JobLimits& limits = context_.leader.options.limits;
-  const auto check = [&](uint32_t limit, const char* what, const auto& counts) {
+  const auto check = [&](uint64_t more, uint32_t limit, const char* what, const auto& count) {
     uint64_t all = 0;
     uint64_t own = 0;
     for (const auto& [number, sequence] : sequences_) {
-      if (!counts(sequence)) continue;
-      ++all;
-      own += sequence.intended().artist() == artist ? 1 : 0;
+      all += count(sequence);
+      own += sequence.intended().artist() == artist ? count(sequence) : 0;
     }
-    if (may_take(1, own, all, limit)) return;
+    if (may_take(more, own, all, limit)) return;
     throw NoRoom(fmt::format("the farm has {} {} of {}, and {} has {} of those", all, what, limit,
                              artist, own));
   };
-  check(limits.unfinished_jobs, "unfinished sequences",
+  const auto must_be_kept = [](const Sequence& one) {
+    return !one.has_ended() || one.kept_for() > Duration{};
+  };
+  check(1, limits.unfinished_jobs, "unfinished sequences",
         [](const Sequence& one) { return !one.is_ending(); });
-  check(limits.jobs, "sequences that must be kept",
-        [](const Sequence& one) { return !one.has_ended() || one.kept_for() > Duration{}; });
+  check(1, limits.jobs, "sequences that must be kept", must_be_kept);
+  check(frames, kMostKeptFrames, "frames of sequences that must be kept",
+        [&](const Sequence& one) { return must_be_kept(one) ? one.total() : 0; });
 }
 
 // Frames that only wait must leave room for other artists' pushes, whether or not the farm has
@@ -266,7 +284,7 @@ Sequence& SequenceBoard::make(pb::SequenceRecord record, Election::Writes& write
   leader.farm.raise_next_job(record.place() + 1);
   writes[FarmState::kKey] = leader.farm.serialized();
   Sequence& sequence = sequences_.try_emplace(number, context_, record, false).first->second;
-  numbers_by_key_[record.request_key()] = number;
+  context_.board.keys().give(record.request_key(), number);
   restless_.push_back(&sequence);
   return sequence;
 }
@@ -285,9 +303,13 @@ void SequenceBoard::cancel_what_it_replaces(const Sequence& sequence) {
 }
 
 // What is kept only for the sake of a refinement gives way to its artist's new frames.
-void SequenceBoard::add(const pb::SubmitRequest& request, const NewReel& reel) {
+void SequenceBoard::add(const pb::SubmitRequest& request, const NewReel& reel,
+                        std::span<const uint64_t> digests) {
   Sequence* sequence = twin_of(request);
-  if (sequence == nullptr) check_room_for_a_sequence(request.artist());
+  if (sequence == nullptr) {
+    check_room_for_a_sequence(request.artist(),
+                              parse_frame_list(request.sequence().frames()).size());
+  }
   try {
     check_room_for(reel.record, sequence);
     context_.board.record_shot(reel.record.needs(), reel.first.packed);
@@ -310,11 +332,11 @@ void SequenceBoard::add(const pb::SubmitRequest& request, const NewReel& reel) {
     record.set_shot_name(request.shot_name());
     record.set_samples(reel.samples);
     record.set_pixels(reel.pixels);
-    record.set_opening(opening_of(request));
     sequence = &make(std::move(record), writes);
     cancel_what_it_replaces(*sequence);
   }
   sequence->add(reel.record);
+  sequence->digests().record(sequence->number(), first_of(reel.record), digests, writes);
   sequence->save(std::move(writes));
 }
 
@@ -340,7 +362,7 @@ uint32_t SequenceBoard::refine(const pb::SubmitRequest& request) {
             ? ". With --keep-scenes, an animated source can be refined"
             : "");
   }
-  check_room_for_a_sequence(request.artist());
+  check_room_for_a_sequence(request.artist(), finished.total());
   pb::SequenceRecord record = new_sequence_record(request);
   *record.mutable_order() = old.order();
   record.set_scene(old.scene());

@@ -23,18 +23,21 @@ class SequenceBoard {
   Sequence* find(uint32_t number);
   const std::map<uint32_t, Sequence>& all() const { return sequences_; }
   // Finds the sequence that has the request's key, or returns null. Throws BadInput if that
-  // sequence is another order.
+  // sequence is another order. It does not compare the frames.
   Sequence* twin_of(const pb::SubmitRequest& request);
+  // Call it for a request that brings frames which its twin has. Its scene has served its purpose.
+  void note_repeat(const pb::SubmitRequest& request, const Sequence& twin);
 
   // Adds the reel to the request's sequence, which it makes if need be, and starts to write both
   // to etcd. Throws NoRoom while the artist's frames take their share of the farm.
-  void add(const pb::SubmitRequest& request, const NewReel& reel);
+  void add(const pb::SubmitRequest& request, const NewReel& reel,
+           std::span<const uint64_t> digests);
   // Makes a sequence that writes the files of a finished one again, with more samples.
   uint32_t refine(const pb::SubmitRequest& request);
 
  private:
   void load(const Election::Entries& entries);
-  void check_room_for_a_sequence(const std::string& artist) const;
+  void check_room_for_a_sequence(const std::string& artist, size_t frames) const;
   void check_room_for(const pb::ReelRecord& reel, const Sequence* sequence) const;
   Sequence& make(pb::SequenceRecord record, Election::Writes& writes);
   void cancel_what_it_replaces(const Sequence& sequence);
@@ -43,7 +46,6 @@ class SequenceBoard {
 
   SequenceContext context_;
   std::map<uint32_t, Sequence> sequences_;
-  std::map<std::string, uint32_t> numbers_by_key_;
   std::vector<Sequence*> restless_;  // Those that are reviewed, in the order of their submits.
   Instant next_expiry_;
 };

@@ -114,6 +114,21 @@ TEST(JobBoard, ARefinementsKeyHoldsForAnotherJobOfTheSameDraft) {
   EXPECT_THROW(board.twin_of(asked), BadInput);
 }
 
+TEST(RestartedFrame, KeepsItsPlaceInItsSequenceAndItsRecipe) {
+  LeaderParts leader;
+  pb::JobRecord record = record_of({.width = 8, .height = 8}, leader);
+  record.set_number(7);
+  record.set_sequence(5);
+  record.set_frame(3);
+  record.set_recipe("a hash");
+  JobBoard board(leader.context, leader.membership, leader.directory, leader.library,
+                 {{Job::record_key(7), record.SerializeAsString()}}, [] {});
+  ASSERT_TRUE(board.load_some());
+  const pb::JobRecord again = new_restart_record(board.find(7));
+  EXPECT_EQ(std::tuple(again.sequence(), again.frame(), again.recipe()),
+            std::tuple(5U, 3U, std::string("a hash")));
+}
+
 TEST(JobBoard, LargeFramesThatHaveEndedDoNotAllStayOpen) {
   LeaderParts leader;
   leader.context.farm.raise_next_job(1);

@@ -133,8 +133,6 @@ class LostSkyOfASequence(SequenceTest):
         sky = re.search(r"blob (\w+)", paused["reason"])[1]
 
         self.assertEqual(self.detach(*order, "--request-key", "first"), number)
-        with self.known_bug("repeated-sequence-sends-no-lost-image", saying="no sky"):
-            self.assertTrue(list(farm.folder.glob(f"**/blobs/{sky}")), "no sky")
-        self.detach(*order)
+        self.assertTrue(list(farm.folder.glob(f"**/blobs/{sky}")), "no sky")
         self.ferry("wait", number)
         self.assert_delivered(*frame, frames="1-2")
