@@ -12,7 +12,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [A push sometimes waits for a worker that no gateway can reach](push-sometimes-waits-for-a-cut-off-worker.md)
 - [A sequence that is submitted again with its request key does not send its lost image](repeated-sequence-sends-no-lost-image.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
@@ -572,6 +571,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The kernel's socket buffers have no bound in total](socket-buffers-not-bounded.md)
 - [A peer's split samples could stop a keeper](split-samples-pass-the-range.md)
 - [Many jobs with many layers took workers past their cap](tracers-pass-the-cap.md)
+- [Two classes were both named `RollCall`](two-classes-of-one-name.md)
 - [Two types were both `ferry::Rank`](two-types-named-rank.md)
 - [A ray with an extra that no ray has aborted its worker](unknown-extra-aborts-worker.md)
 - [Two odd stages ended in a Python traceback](usd-tracebacks.md)
@@ -643,6 +643,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A paused frame's tiles on a small disk stopped another frame](paused-tiles-strand-another-job.md)
 - [Two programs that poll for backups starve each other](polled-backups-starve-each-other.md)
 - [A collection's predicate over nested instances can take hours to read](predicate-reads-for-hours.md)
+- [A push waited 20 s for a worker that was cut off in mid-push](push-sometimes-waits-for-a-cut-off-worker.md)
 - [One cut link at a standby stopped every push](push-sticks-to-cut-gateway.md)
 - [Python waited for ever for a job's printed number, and refused farms that `ferry` takes](python-refuses-what-ferry-takes.md)
 - [Workers that all could not reach each other took turns in quarantine for ever](quarantine-goes-round-for-ever.md)

@@ -1,18 +1,22 @@
-# A push sometimes waits for a worker that no gateway can reach
+# A push waited 20 s for a worker that was cut off in mid-push
 
-**Status:** open. **Kind:** hang. **Reproductions:** its test, in about one run of ten.
+**Status:** fixed. **Kind:** hang. **Reproductions:** `design/cut_in_mid_push_waits_20_s`.
 
-**How it showed.** One of three workers reached the leader, but neither gateway. A push of 10 MB had not ended after the test's 15 s. That worker's links to the gateways broke three times, 5 s apart.
-With sixteen copies of the test at once, it failed in 3 of 32 runs at 36950330, and in 4 of 32 at 0452dc73.
+**How it showed.** One of three workers reached the leader, but neither gateway. A push of 10 MB had not ended after the 15 s of
+`system.partial_cuts.Ports`, in 3 of 32 runs at 36950330 and 4 of 32 at 0452dc73. CI refused 26f60ecd for it. A cut in the middle of a push cost 48 s every time.
 
-**Found by.** CI.
+**Found by.** CI. An independent reviewer of 0452dc73 traced it.
 
-**Cause.** Not traced. The push probably waits out one call after another to that worker, before the leader stops choosing it.
+**Cause.** A gateway never pinged a worker that had a chunk in flight, and left out the ping before a chunk if the last one was under 200 ms ago.
+A cut in that gap could be found only by the chunk's own timeout of 20 s, which did not mark the worker as silent. Also, the leader acted on a silence only at its next
+upkeep, by when the client had often asked the other gateway, which waited 5 s more.
 
-**Fix.** None yet. Whether such a push ends by itself was not measured.
+**Fix.** A gateway pings a worker that has chunks in flight every 200 ms. It holds back only while its own queue to that worker has bytes, and the transport gives up a queue that does not move.
+The leader reviews its chores as soon as it hears of a silence.
 
-**Test.** `system.partial_cuts.Ports.test_a_push_does_not_wait_for_a_worker_that_reaches_no_gateway`. It is unchanged and has no mark, since it usually passes.
+**Test.** `coordinator.ChunksInFlight.FailWithAPingEvenIfTheWorkerFellSilentJustAfterTheLastOne` needs no luck, and was seen to fail without the fix.
+`AreWaitedForWhileTheWorkerAnswersPings` shows that a slow disk is still waited for. `system.partial_cuts.Ports` is unchanged.
 
-**Cost.** None.
+**Cost.** Five pings a second to each worker that is being sent chunks, as was meant all along.
 
-**Attempts to break it.** None.
+**Attempts to break it.** See [the tests that depend on the clock](../tests-that-depend-on-the-clock.md).

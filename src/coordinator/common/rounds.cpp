@@ -75,6 +75,7 @@ bool Rounds::check(const Address& worker) {
 
 bool Rounds::ping(const Address& worker, Peer& peer, Duration period) {
   const Instant now = runtime_.now();
+  // A ping that had to wait behind bulk data would prove nothing.
   if (peer.is_asked || (peer.last_asked && now - *peer.last_asked < period) ||
       endpoint_.transport().backlog(worker) > 0)
     return false;

@@ -14,7 +14,7 @@ class Rounds {
   struct Handlers {
     std::function<void(pb::TakeRoll&)> describe = [](pb::TakeRoll&) {};
     std::function<void(const pb::GatewayAnswer&)> on_roll = [](const pb::GatewayAnswer&) {};
-    // Whether a ping would have to wait behind bulk data, and so would prove nothing.
+    // Whether calls await the worker's answers. It is then pinged often, so that they fail soon.
     std::function<bool(const Address&)> is_busy = [](const Address&) { return false; };
     std::function<void(const Address&, const pb::Response& failure)> on_silence =
         [](const Address&, const pb::Response&) {};

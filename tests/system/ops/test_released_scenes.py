@@ -24,10 +24,10 @@ class ReleasedScenes(FarmTest):
     def test_they_hold_every_released_format(self):
         tags = {blob.read_bytes()[:8].decode("latin-1") for blob in RELEASES.glob("289be607/*/blobs/*/*")}
         self.assertLessEqual({f"Ferry{kind}" for kind in ("Ix5", "Ix6", "Rg3", "Rx2", "Mk2", "Mk3", "Im1")}, tags)
-        for release in ("d44ac740", "98a71f27"):
+        for release in ("d44ac740", "98a71f27", "0452dc73"):
             tags = {blob.read_bytes()[:8].decode("latin-1") for blob in RELEASES.glob(f"{release}/*/blobs/*/*")}
             self.assertLessEqual({f"Ferry{kind}" for kind in ("Ix7", "Rg5", "Mk3", "Im1")}, tags)
-        self.assertGreaterEqual(len(SHOTS), 21)
+        self.assertGreaterEqual(len(SHOTS), 29)
 
     def test_they_keep_their_ids_and_their_figures(self):
         for scene in {scene_of(shot) for shot in SHOTS}:

@@ -1,4 +1,4 @@
-"""Farms, a store and a backup that d44ac740 and 98a71f27 really wrote are upgraded and restored (tests/released/make_farm.py)."""
+"""Farms, a store and a backup that releases really wrote are upgraded and restored (tests/released/make_farm.py)."""
 
 import json
 import shutil
@@ -44,6 +44,9 @@ class WithNoStore(ReleaseTest):
     def test_98a71f27(self):
         self.assert_its_scenes_and_images_stay_and_its_jobs_end("98a71f27")
 
+    def test_0452dc73(self):
+        self.assert_its_scenes_and_images_stay_and_its_jobs_end("0452dc73")
+
     def assert_its_scenes_and_images_stay_and_its_jobs_end(self, release):
         restore(self.start_farm(3), self.use(release, "farm"))
         self.farm.up()
@@ -59,6 +62,9 @@ class WithAStore(ReleaseTest):
 
     def test_98a71f27(self):
         self.assert_all_comes_from_the_store_once_the_disks_are_gone("98a71f27")
+
+    def test_0452dc73(self):
+        self.assert_all_comes_from_the_store_once_the_disks_are_gone("0452dc73")
 
     def assert_all_comes_from_the_store_once_the_disks_are_gone(self, release):
         restore(self.start_farm(3, store=store_beside(self.folder / "farm-0")), self.use(release, "store"))
@@ -82,6 +88,9 @@ class FromABackup(ReleaseTest):
 
     def test_98a71f27(self):
         self.assert_a_new_farm_has_its_scenes_and_images_and_ends_its_jobs("98a71f27")
+
+    def test_0452dc73(self):
+        self.assert_a_new_farm_has_its_scenes_and_images_and_ends_its_jobs("0452dc73")
 
     def assert_a_new_farm_has_its_scenes_and_images_and_ends_its_jobs(self, release):
         shutil.unpack_archive(self.use(release, "store"), self.folder / "unpacked")
