@@ -68,6 +68,7 @@ the commits that it cites.
 | [job-stages](job-stages.md) † | How does a job trace more than one film? | In stages, one at a time. A stage has its own number on the workers, and no record. | A first picture after 0.3 s in place of 9.1 s, on 48 simulated workers that start cold |
 | [light-cache-on-the-farm](light-cache-on-the-farm.md) | How do 400 workers turn their training tiles into one table, exactly and under faults? | They fold it by shards along the relay grid, in calls that are pure functions, and whatever is lost is made again. | 0.55 s from the training's last ray until all of 400 simulated workers trace the frame |
 | [overloaded-farm-symptoms](overloaded-farm-symptoms.md) | Why were submits slow, and a job still, after a freeze? | A submit waited for a frozen worker, and now asks another. The job was queued behind thirty others. | 4 s at worst to acknowledge |
+| [sequence-keys](sequence-keys.md) | How does the farm know that a repeated submit is the same sequence? | It keeps a digest of each frame's scene and shot, and a repeat sends every frame again. | 8 bytes of etcd for a frame |
 | [sequences](sequences.md) | How does a farm render and write thousands of frames as one order? | A record of its own keeps three ordinary jobs in the queue, and a client inside the leader's process writes each file. | Workers are busy for 97% of a sequence of 2.5 s frames, in the simulator |
 | [several-scenes](several-scenes.md) † | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
 | [small-jobs-in-a-crowd](small-jobs-in-a-crowd.md) | Why did drafts still miss among thirty artists? | They waited for scenes' turns, and for finals' turns at each hop. | The worst drafts took 1.06 and 0.67 of their limit, down from 1.19 and 1.13 |

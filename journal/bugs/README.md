@@ -12,7 +12,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [A sequence that is submitted again with its request key does not send its lost image](repeated-sequence-sends-no-lost-image.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 
@@ -116,6 +115,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Restoring an earlier backup spoils a later one](restore-spoils-a-later-backup.md)
 - [A shot that is submitted again fails for the images that it has just brought back](resubmitted-shot-fails.md)
 - [A repeated push or removal undid a later push](retry-undoes-later-push.md)
+- [A sequence removed an older version that somebody else had pushed](sequence-removes-anothers-scene.md)
 - [A folder that was unmounted and mounted again within one call deceived the farm](share-flaps-within-a-call.md)
 - [A shot is lost if both of its disks are, and its job waits for ever](shot-lost-with-two-disks.md)
 - [After etcd goes back in time, a clock that was ahead undoes an acknowledged push](skewed-clock-undoes-a-push-after-rollback.md)
@@ -286,9 +286,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A point instancer with one hidden id and several instances vanished](instancer-with-too-few-ids-vanishes.md)
 - [Instances of a mesh with vertex colours all got the first one's tint](instances-share-first-tint.md)
 - [Instances that differed were given the first one's prototype](instances-share-wrong-prototype.md)
+- [A job was accepted under a sequence's request key](job-takes-a-sequences-key.md)
 - [A job is taken back without its scene, and a push does not revive it](jobs-come-back-without-their-scene.md)
 - [Karma's layers of reflection lack mirrors](karma-glossy-layer-lacks-mirrors.md)
 - [Kept hits lack their motion vectors](kept-hits-lack-motion-vectors.md)
+- [A request key was taken with other frames, and a resumed sequence mixed two versions](key-hides-a-changed-sequence.md)
 - [A request key gave the image of another scene or shot](key-of-another-frame.md)
 - [A light with keys stands still within the shutter](keyed-light-is-not-blurred.md)
 - [Every copy of a lamp had the visibility of its first instance](lamps-take-first-instances-visibility.md)
@@ -654,6 +656,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Backups that come more often than `keep-images` stop all expiry](regular-backups-stop-expiry.md)
 - [A folder store that hung for over six minutes stays dead after it is mounted again](remounted-store-stays-dead.md)
 - [A repair filled a volume that workers share](repair-fills-shared-volume.md)
+- [A sequence that is submitted again with its request key does not send its lost image](repeated-sequence-sends-no-lost-image.md)
 - [A push crawled after a coordinator's machine had lost power](replies-lost-after-a-power-loss.md)
 - [Frames went on resting in an outage, though the workers with their pages were back](rest-outlasts-the-pages-return.md)
 - [A leader that keeps restarting keeps the lead](restarting-leader-keeps-the-lead.md)
@@ -872,6 +875,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that returned with a smaller disk was filled](replaced-disk-is-filled.md)
 - [A farm that had been replaced finished a backup that it had refused](replaced-farm-finishes-a-backup.md)
 - [The first restart after a push moves regions](restart-copies-regions.md)
+- [A frame that an upgrade started again got a hallmark that no submit matched](restarted-frame-loses-its-recipe.md)
 - [A push straight after `restore` exited 75](restore-returns-before-its-workers.md)
 - [A restored farm never forgets a dead worker](restored-farm-forgets-no-worker.md)
 - [With no bounces, a farm refused shadow rays that went through panes](retraced-ray-refused-at-no-bounces.md)
