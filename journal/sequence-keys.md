@@ -28,8 +28,10 @@ A farm keeps the digests of 4 million frames, which is 32 MB, and shares that ou
 
 ## Sequences of release 0.3.0
 
-They have no digests. Where the farm still has a frame's reel, it makes the request's reel and compares the two. Where it has freed the frame, it refuses the key and says why.
-To take the key on trust would have kept the bug, and to make a new sequence under the old key would have given one key two numbers.
+They have no digests, and to take their keys on trust would have kept the bug.
+
+- **One that was never acknowledged** is replaced by its repeat, which sends every frame. Nobody had been promised its number. To open its finished frames again would have kept the number, but made its count of written frames fall.
+- **For one that was acknowledged,** the farm makes the request's reels and compares them with those that it has. If it has freed a frame, it refuses the key and says why.
 
 ## Wrong guesses
 

@@ -71,7 +71,9 @@ SequenceBoard::SequenceBoard(LeaderContext& context, BlobDirectory& directory,
   board.is_a_sequence = [this](uint32_t number) { return sequences_.contains(number); };
   load(entries);
   for (auto& [number, sequence] : sequences_) {
-    board.keys().give(sequence.record().request_key(), number);
+    const Sequence* other = find(board.keys().find(sequence.record().request_key()));
+    if (other == nullptr || place_of_sequence(other) < place_of_sequence(&sequence))
+      board.keys().give(sequence.record().request_key(), number);
     context.numbers.note(number);
     context.farm.raise_next_job(sequence.record().place() + 1);
     if (!sequence.is_at_rest()) restless_.push_back(&sequence);
@@ -212,7 +214,10 @@ Sequence* SequenceBoard::twin_of(const pb::SubmitRequest& request) {
     throw BadInput("the request key belongs to sequence {}, which is another order; use a new key",
                    twin.number());
   }
-  return &twin;
+  // Nothing shows what version its first frames were of, so it is replaced and not continued.
+  const bool begins_again = request.refines() == 0 && request.sequence().first() == 0 &&
+                            !twin.is_acknowledged() && !twin.digests().at(0);
+  return begins_again ? nullptr : &twin;
 }
 
 void SequenceBoard::note_repeat(const pb::SubmitRequest& request, const Sequence& twin) {

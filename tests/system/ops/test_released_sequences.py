@@ -41,11 +41,13 @@ class ReleasedSequencesTest(StoreTest):
             if refined_to or not then.exists() or then.read_bytes() != now.read_bytes():
                 self.assert_same_image(now, expected / file)
 
-    def assert_ends(self, name):
-        self.ferry("wait", number_of(name))
-        now, then = self.status(number_of(name)), SEQUENCES[name]["status"]
-        self.assertEqual(*(only(("artist", "priority", "submitted_at"), status) for status in (now, then)))
-        self.assertEqual(now["sequence"]["written"] + now["sequence"]["unchanged"], then["sequence"]["total"])
+    def assert_ends(self, name, replaced_by=None):
+        number = replaced_by or number_of(name)
+        self.ferry("wait", number)
+        now, then = self.status(number), SEQUENCES[name]["status"]
+        kept = ("artist", "priority") if replaced_by else ("artist", "priority", "submitted_at")
+        self.assertEqual(*(only(kept, status) for status in (now, then)))
+        self.assertEqual(now["sequence"]["written"], then["sequence"]["total"])
         self.assert_files_are_exact(name)
 
     def assert_those_of_the_backup_end(self):
@@ -53,8 +55,14 @@ class ReleasedSequencesTest(StoreTest):
         self.assertEqual(self.status(number_of("paused"))["state"], "paused")
         self.ferry("resume", number_of("paused"))
         self.assert_ends("paused")
-        self.assertEqual(int(self.ferry(*SEQUENCES["half-sent"]["order"], "--detach").stdout), number_of("half-sent"))
-        self.assert_ends("half-sent")
+        # The release kept nothing to compare its finished frames with, so the repeat sends them again.
+        repeat = self.repeat("half-sent")
+        self.assert_ends("half-sent", replaced_by=repeat)
+        self.assertEqual(self.status(number_of("half-sent"))["state"], "cancelled")
+        return repeat
+
+    def repeat(self, name):
+        return int(self.ferry(*SEQUENCES[name]["order"], "--detach").stdout)
 
 
 class InPlace(ReleasedSequencesTest):
@@ -63,9 +71,15 @@ class InPlace(ReleasedSequencesTest):
         restore(farm, STORED / "farm.tar.xz")
         farm.up()
         self.assert_ends("running")
-        self.assert_those_of_the_backup_end()
-        for name, sequence in SEQUENCES.items():
-            self.assertEqual(int(self.ferry(*sequence["order"], "--detach").stdout), number_of(name))
+        completed = self.assert_those_of_the_backup_end()
+        self.assertIn("cannot tell", self.ferry(*SEQUENCES["paused"]["order"], "--detach", expect=2).stderr)
+        pan = self.folder / "pan.json"
+        shot = json.loads(pan.read_text())
+        pan.write_text(json.dumps(shot | {"seed": {"keys": {"1": 0, "8": 0, "9": 5}}}))
+        self.ferry(*SEQUENCES["running"]["order"], "--detach", expect=2)
+        pan.write_text(json.dumps(shot))
+        for name, number in (("finished", number_of("finished")), ("running", number_of("running")), ("half-sent", completed)):
+            self.assertEqual(self.repeat(name), number)
         self.ferry("refine", number_of("finished"), "--spp", 16)
         self.assert_files_are_exact("finished", refined_to=16)
 
