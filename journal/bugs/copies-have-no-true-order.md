@@ -16,11 +16,15 @@ A comparison of ranks has no cycles, and the ranks do not depend on the order of
 
 Two other ways were rejected. Ordering by the date alone undoes [a change that follows the backup's term](dated-copy-loses-to-the-backups-term.md). Letting the copies of one record date those of all others would spread the error of one wrong date to every record.
 
-If no worker that is asked has Y, then X still beats Z, as the time of day then says.
+If no worker that is asked has Y, then X beats Z, as the time of day then says. At 0452dc73 X then stayed for good (K3), since only changes that etcd had forgotten were ever written back, and etcd had had Z.
+Now a key whose stamp is of a change that was taken back takes any copy that ranks later, so Z is made again once Y is heard of.
 
-**Test.** `HistoryTest.ACopyThatFollowsAWrongClockShowsHowOldThatChangeIs`, `WhatIsTakenBackDoesNotDependOnTheOrderOfArrival` and `CopiesAreInAStrictWeakOrder`, which were seen to fail with the former comparison. The older cases of `HistoryTest` must now hold both for each pair alone and among all their copies.
+If there is no Y at all, nothing can be done. X was forgotten and Z is in etcd, so one might say that Z is the later. But an operator who restores an old snapshot, makes X, and then restores a newer one that has Z
+leaves the same bytes everywhere with right clocks, and there X is the later.
+
+**Test.** `HistoryTest.ACopyThatFollowsAWrongClockShowsHowOldThatChangeIs`, `WhatIsTakenBackDoesNotDependOnTheOrderOfArrival` and `CopiesAreInAStrictWeakOrder`, and for K3 `AChangeThatAWrongClockUndidIsRedoneOnceSuchACopyIsHeardOf`, which were seen to fail with the former comparison. The older cases of `HistoryTest` must now hold both for each pair alone and among all their copies.
 
 **Cost.** While it gathers or hands over copies, the leader holds about one copy of a record for each term that changed it, where it held one in all.
 
 **Attempts to break it.** An independent tester made X, Y and Z on real processes, with the coordinators' clocks an hour ahead, 40 days ahead and an hour behind, and brought the old workers back in three orders. Z lasted whenever a worker with Y was asked together with the one that had X, or before it.
-When the worker with X came back 8 s before the others, X was taken back, and it stayed after Y was known. That is the limit above, and [the promises](../../docs/promises.md#what-is-not-promised) now state it.
+When the worker with X came back 8 s before the others, X was taken back, and it stayed after Y was known. That was K3.

@@ -13,11 +13,15 @@ The fault `rewind-and-loss` loses one worker at most. It failed 6 of 350 seeds, 
 **Cause.** A new leader recorded again only the counts that two workers had, and answered at once. A state that had lost its second copy was shown only after it had been copied.
 
 **Fix.** A new leader notes each tile's best state that two workers share, or its best of all if they share none. It answers once those have been recorded or lost, or after 5 s. Every new leader does so, since
-an etcd that has forgotten only counts leaves no sign. A count can still fall if etcd has gone back, a keeper is lost, and no other worker can take a copy in those 5 s.
-To wait for ever would stop a farm with a sound etcd.
+an etcd that has forgotten only counts leaves no sign. To wait for ever would stop a farm with a sound etcd.
 
-**Test.** `simulator.Stalls.NoCountFallsIfEtcdForgetsOnlyCountsAndAKeeperIsLost` and `simulator.Simulation.NoCountFallsIfAWorkerIsLostAsEtcdGoesBackInTime`, which were seen to fail without the fix.
+That left a count to fall if no other worker could take a copy in those 5 s (K4 in the list of known bugs at 0452dc73). Now, after 3 s, a leader that misses any worker records those states with their one copy,
+and answers once that has committed. A recorded count with one copy is what the loss of a keeper leaves anyway, and it is repaired in the same way.
+Two other ways lost. To refuse that job's status until it has copies would hide the farm from its operator just when disks are full. To show the count without recording it would leave previews behind their counts.
+
+**Test.** `simulator.ForgottenCounts` and `simulator.Simulation.NoCountFallsIfAWorkerIsLostAsEtcdGoesBackInTime`, which were seen to fail without the fix.
 
 **Cost.** After an election in mid-frame, clients wait until the counts are recorded. If a keeper has gone too they wait for its tiles to be copied, for 5 s at most. The workers trace meanwhile.
+With a sound etcd, a count that had never been shown may be recorded with one copy, if a worker is missing at an election and no copy is made in 3 s. If that disk is lost too, the tile is traced again.
 
 **Attempts to break it.** An independent tester killed the leader and a worker together 10 times, on real farms of three and four workers with a paused job and six more. No job's progress fell, and the farm answered in 1.7 to 2.1 s, against 1.5 to 1.9 s before the fix. etcd was not taken back in time.

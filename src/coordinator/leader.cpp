@@ -8,8 +8,10 @@
 namespace ferry {
 namespace {
 
-// A state that has lost its second copy may have nowhere to be copied to.
+// A state that has lost its second copy may have nowhere to be copied to. It is then recorded as it
+// is, in the time that is left.
 constexpr Duration kTimeToRecordArrears = 5s;
+constexpr Duration kTimeToRecordLoneArrears = 2s;
 constexpr Duration kTimeToMissTheOldWorkers = 8s;
 constexpr size_t kPlansAtOnce = 32;
 constexpr uint64_t kMaxPlanBacklog = 16 * kMegabyte;
@@ -395,11 +397,23 @@ void Leader::tick() {
 
 void Leader::review_jobs() {
   board_.review();
-  const auto has_arrears = [](const auto& entry) { return entry.second->has_arrears(); };
-  if (!may_answer() && std::ranges::none_of(board_.open_jobs(), has_arrears)) arrears_due_ = {};
+  if (!may_answer()) review_arrears();
   relieve_the_hindered();
   send_urgent_plans();
   if (may_take_orders()) sequences_.review();
+}
+
+// While every worker can write, none is missing that had the second copy of a state that was shown.
+void Leader::review_arrears() {
+  const bool is_late = context_.runtime.now() >= arrears_due_ - kTimeToRecordLoneArrears &&
+                       membership_.writable().size() < membership_.known().size();
+  bool has_any = false;
+  for (const auto& [number, job] : board_.open_jobs()) {
+    if (!job->has_arrears()) continue;
+    has_any = true;
+    if (is_late) job->accept_lone_arrears();
+  }
+  if (!has_any) arrears_due_ = {};
 }
 
 // Rays are routed by scene and not by job, so a worker that cannot trace one job is spared all.

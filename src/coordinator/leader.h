@@ -53,6 +53,7 @@ class Leader {
   void tick_later();
   void tick();
   void review_jobs();
+  void review_arrears();
   void relieve_the_hindered();
   void review_jobs_soon();
   void review_storage();

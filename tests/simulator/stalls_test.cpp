@@ -114,22 +114,44 @@ TEST_F(Stalls, ALeaderWhoseEtcdWentBackInTimeWaitsForWorkersThatItDoesNotKnow) {
   EXPECT_EQ(first->workers_size(), 5);
 }
 
-TEST_F(Stalls, NoCountFallsIfEtcdForgetsOnlyCountsAndAKeeperIsLost) {
-  for (size_t index = 0; index < 4; ++index) worker(index).hardware.compute_time = 500ms;
-  order();
-  ASSERT_GE(orders_.back().shot.samples, 8) << "only a frame of several passes has counts early";
-  ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::RUNNING; }, 25s));
-  const std::map<std::string, std::string> backup = farm_.etcd.entries();
-  ASSERT_TRUE(run_until([&] { return job_.least_samples() > 0; }, 60s));
-  ASSERT_EQ(job_.state(), pb::JobInfo::RUNNING);
-  pb::ApiRequest request;
-  request.mutable_job()->set_job(job_.job());
-  const pb::JobInfo before = ask(request).job();
-  farm_.etcd.go_back_to(backup);
-  farm_.lose(worker(0));
-  const pb::JobInfo after = ask(request).job();
-  EXPECT_TRUE(std::ranges::equal(before.counts(), after.counts(), std::less_equal()))
-      << before.ShortDebugString() << " and then " << after.ShortDebugString();
+// etcd is to go back to before any count of a running job was recorded.
+class ForgottenCounts : public Stalls {
+ protected:
+  void SetUp() override {
+    for (size_t index = 0; index < 4; ++index) worker(index).hardware.compute_time = 500ms;
+    order();
+    ASSERT_GE(orders_.back().shot.samples, 8) << "only a frame of several passes has counts early";
+    ASSERT_TRUE(run_until([&] { return job_.state() == pb::JobInfo::RUNNING; }, 25s));
+    backup_ = farm_.etcd.entries();
+    ASSERT_TRUE(run_until([&] { return job_.least_samples() > 0; }, 60s));
+    ASSERT_EQ(job_.state(), pb::JobInfo::RUNNING);
+  }
+
+  void expect_none_to_fall(const std::function<void()>& meanwhile) {
+    pb::ApiRequest request;
+    request.mutable_job()->set_job(job_.job());
+    const pb::JobInfo before = ask(request).job();
+    farm_.etcd.go_back_to(backup_);
+    meanwhile();
+    const pb::JobInfo after = ask(request).job();
+    EXPECT_TRUE(std::ranges::equal(before.counts(), after.counts(), std::less_equal()))
+        << before.ShortDebugString() << " and then " << after.ShortDebugString();
+  }
+
+  std::map<std::string, std::string> backup_;
+};
+
+TEST_F(ForgottenCounts, DoNotFallIfAKeeperIsLost) {
+  expect_none_to_fall([&] { farm_.lose(worker(0)); });
+}
+
+TEST_F(ForgottenCounts, NorIfNoOtherWorkerCanTakeItsPlace) {
+  expect_none_to_fall([&] {
+    farm_.lose(worker(0));
+    for (size_t index = 0; index < 3; ++index) worker(index).disk.set_full(true);
+  });
+  for (size_t index = 0; index < 3; ++index) worker(index).disk.set_full(false);
+  EXPECT_TRUE(finishes(artists_.back(), 5min));
 }
 
 // Three of the four workers keep the copies of the farm's records.

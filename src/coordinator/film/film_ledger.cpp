@@ -366,6 +366,10 @@ std::vector<uint32_t> FilmLedger::recordable() const {
         counts[index] = one.samples;
     }
   }
+  if (!accepts_lone_arrears_ || !arrears_) return counts;
+  for (const auto& [index, owed] : *arrears_) {
+    if (counts[index] < owed) counts[index] = max(counts[index], best_count(tiles_[index]));
+  }
   return counts;
 }
 

@@ -103,6 +103,8 @@ class FilmLedger {
   // recorded. Each call forgets those that have since been recorded or lost.
   void review_arrears();
   bool has_arrears() const { return arrears_ ? !arrears_->empty() : is_started(); }
+  // From now on, one copy of such a state is enough for `recordable`.
+  void accept_lone_arrears() { accepts_lone_arrears_ = true; }
 
   // The workers that are up and have the tile's recorded state.
   std::vector<WorkerNumber> holders(uint32_t tile) const;
@@ -224,6 +226,7 @@ class FilmLedger {
   bool yields_to_blobs_ = false;
   std::vector<uint32_t> recorded_;
   std::optional<std::vector<std::pair<uint32_t, uint32_t>>> arrears_;  // Tiles, and their counts.
+  bool accepts_lone_arrears_ = false;
   double progress_ = 0;
   std::vector<std::vector<uint32_t>> reports_;  // By worker: the tiles that it has states of.
   size_t states_ = 0;

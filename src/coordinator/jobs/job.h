@@ -88,6 +88,11 @@ class Job : public RecordedJob {
   // Whether some state that this leader found on the workers has yet to be recorded. Clients may
   // have been shown its count, if etcd has gone back in time since.
   bool has_arrears() const { return !has_ended() && film().has_arrears(); }
+  // Has those states recorded, though they may never get a second copy.
+  void accept_lone_arrears() {
+    frame_->film().accept_lone_arrears();
+    all_recorded_at_ = 0;
+  }
   // Whether all its samples are recorded, and it will be done once the store has them.
   bool awaits_the_store() const;
 

@@ -56,7 +56,7 @@ bool Stamps::may_have_a_forgotten_copy(const std::string& key) const {
 void Stamps::stamp(uint64_t serial, Election::Writes& writes) {
   Election::Writes stamps;
   for (const auto& entry : writes) {
-    if (!may_have_a_forgotten_copy(entry.first)) continue;
+    if (!keys_.contains(entry.first) && !may_have_a_forgotten_copy(entry.first)) continue;
     keys_.insert(entry.first);
     add(entry.first, serial, stamps);
   }

@@ -75,8 +75,11 @@ class Mender {
     for (const pb::RecordCopy* copy : copies) {
       pb::RecordCopy stamped;
       stamped.set_serial(Stamps::serial_of(copy->key(), entries_));
-      if (!History::has(history_, copy->serial()) &&
-          gathering_.copies.at(subject_of(*copy)).is_later(*copy, stamped))
+      // A change that etcd has had may have been undone by one that was taken back, before a later
+      // copy showed how old that one is.
+      const bool may_be_lacking =
+          !History::has(history_, copy->serial()) || !History::has(history_, stamped.serial());
+      if (may_be_lacking && gathering_.copies.at(subject_of(*copy)).is_later(*copy, stamped))
         (this->*take)(*copy);
     }
   }

@@ -212,6 +212,22 @@ TEST_F(HistoryTest, ACopyThatFollowsAWrongClockShowsHowOldThatChangeIs) {
   } while (std::ranges::next_permutation(turn).found);
 }
 
+TEST_F(HistoryTest, AChangeThatAWrongClockUndidIsRedoneOnceSuchACopyIsHeardOf) {
+  History wrong = term(), restored = term();
+  const pb::RecordCopy ahead = change(wrong, kHour), outvoted = change(wrong, 0);
+  pb::RecordCopy last = change(restored, 0);
+  last.set_value("the last scene");
+  Election::Entries etcd = etcd_after({last});
+  etcd[last.key()] = last.value();
+  Gathering gathering;
+  for (const pb::RecordCopy& copy : {last, ahead}) gathering.add(copy);
+  take_back(gathering, etcd);
+  ASSERT_EQ(etcd[last.key()], ahead.value()) << "nothing shows yet that its clock was wrong";
+  gathering.add(outvoted);
+  take_back(gathering, etcd);
+  EXPECT_EQ(etcd[last.key()], last.value());
+}
+
 TEST_F(HistoryTest, WhatIsTakenBackDoesNotDependOnTheOrderOfArrival) {
   Random random(1);
   for (int round = 0; round < 100; ++round) {
