@@ -16,7 +16,9 @@ void Invariants::check(const Leader& leader) {
   check(leader.context_.disks);
   check(leader.context_.holds);
   check(leader.library_);
-  if (leader.is_loaded_) check(leader.board_);
+  if (!leader.is_loaded_) return;
+  check(leader.board_);
+  check(leader.sequences_, leader.board_);
 }
 
 void Invariants::check(const Membership& membership) {
@@ -192,6 +194,48 @@ void Invariants::check_holdings(const JobBoard& board) {
     for (const auto& owner : blob.jobs)
       expect(owners.contains(owner), "shots and images are kept only for jobs that are kept");
   }
+}
+
+void Invariants::check(const SequenceBoard& sequences, const JobBoard& board) {
+  const SequenceRooms& rooms = board.retention_.sequences;
+  const JobLimits& limits = board.context_.options.limits;
+  std::map<std::string_view, uint32_t> extras;
+  size_t reels = 0;
+  for (const auto& [number, sequence] : sequences.all()) {
+    const pb::SequenceRecord& record = sequence.intended();
+    expect(board.keys_.find(record.request_key()) != 0, "a sequence's request key is taken");
+    for (const auto& [first, reel] : sequence.reels()) {
+      expect(board.for_later_.contains({number, reel.needs().place()}),
+             "a reel's scene, shot and images are held");
+    }
+    reels += sequence.reels().size();
+    const auto room = rooms.all().find(number);
+    expect(sequence.is_at_rest() || room != rooms.all().end(),
+           "a sequence is charged for what it keeps");
+    if (sequence.is_ending() || room == rooms.all().end()) continue;
+    expect(!room->second.has_ended && room->second.artist == record.artist(),
+           "an unfinished sequence keeps a place in the queue");
+    for (const uint32_t job : rooms.jobs_of(number)) {
+      const pb::JobRecord* frame = board.record_of(job);
+      expect(frame != nullptr && frame->film_bytes() <= room->second.film_bytes &&
+                 frame->tiles() <= room->second.tiles,
+             "each frame fits in the room that its sequence keeps");
+    }
+    extras[record.artist()] += max(sequence.count_queued(), 1U) - 1;
+  }
+  expect(reels == board.for_later_.size(), "nothing is held for a reel that was dropped");
+  for (const auto& [artist, places] : extras) {
+    expect(places <= Sequence::Allowance(limits).extras,
+           "an artist's sequences have only a few places in the queue beyond their own");
+  }
+  for (const auto& [number, room] : rooms.all())
+    expect(sequences.all().contains(number), "room is kept only for sequences that are kept");
+  std::map<uint32_t, std::set<uint32_t>> frames;
+  for (const auto& [number, job] : board.jobs_) frames[job.record().sequence()].insert(number);
+  for (const auto& [number, record] : board.being_recorded_)
+    frames[record.sequence()].insert(number);
+  frames.erase(0);
+  expect(frames == rooms.jobs_, "each frame's job is listed under its sequence, and no other is");
 }
 
 void Invariants::check(const ShotStore& shots) {

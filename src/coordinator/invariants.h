@@ -14,6 +14,7 @@ class Leader;
 class Membership;
 class RegionCopies;
 class SceneLibrary;
+class SequenceBoard;
 class ShotStore;
 
 // Checks what must be true of a leader between any two of its callbacks. invariants.cpp states each
@@ -33,6 +34,7 @@ class Invariants {
   void check(const BlobHolds& holds);
   void check(const SceneLibrary& library);
   void check(const JobBoard& board);
+  void check(const SequenceBoard& sequences, const JobBoard& board);
   void check(const Job& job);
   void check(const FilmLedger& film);
 

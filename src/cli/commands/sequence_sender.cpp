@@ -61,8 +61,20 @@ size_t SequenceSender::furthest_behind() const {
   return std::ranges::min_element(sequences_, {}, &Sequence::next) - sequences_.begin();
 }
 
-// If one sequence cannot be completed, all are cancelled. The files that they have written stay.
-// But sequences that an earlier command had acknowledged owe nothing to a repeat that fails.
+// So that a path of the last pass that the farm refuses costs no tracing of the first.
+void SequenceSender::check_later_passes(FarmClient& farm) const {
+  for (const Sequence& one : std::span(sequences_).subspan(1)) {
+    pb::ApiRequest request;
+    pb::SubmitRequest& submit = *request.mutable_submit() = order_.request();
+    submit.set_request_key(one.request_key);
+    *submit.mutable_sequence() = one.terms;
+    submit.mutable_sequence()->set_only_checks(true);
+    farm.call(request);
+  }
+}
+
+// If a frame cannot be sent, all the sequences are cancelled. The files that they have written
+// stay. But sequences that an earlier command had acknowledged owe nothing to a repeat that fails.
 void SequenceSender::cancel_all(FarmClient& farm) const {
   const auto lacks_frames = [&](const Sequence& one) {
     return one.sent() > 0 && one.sent() < frames_.size();
@@ -79,6 +91,7 @@ void SequenceSender::cancel_all(FarmClient& farm) const {
 
 std::vector<uint32_t> SequenceSender::send(FarmClient& farm, const Source& source) {
   if (look_up_farm(farm).outputs().empty() && !order_.may_be_a_retry()) throw BadInput(kNoOutputs);
+  check_later_passes(farm);
   const std::string resume =
       fmt::format("Repeat this with --request-key {} to go on from there.", order_.request_key());
   const OnInterruption note = say_if_interrupted("The farm may have some frames. " + resume);
@@ -94,14 +107,23 @@ std::vector<uint32_t> SequenceSender::send(FarmClient& farm, const Source& sourc
   }
   std::vector<uint32_t> numbers;
   numbers.reserve(sequences_.size());
-  for (const Sequence& one : sequences_) numbers.push_back(one.info.job());
-  return numbers;
+  for (const Sequence& one : sequences_) {
+    if (!one.was_cut_short()) numbers.push_back(one.info.job());
+  }
+  const auto cut = std::ranges::find_if(sequences_, &Sequence::was_cut_short);
+  if (cut == sequences_.end()) return numbers;
+  for (const uint32_t number : numbers) print_note("Sequence {} is acknowledged.\n", number);
+  check_not_abandoned(cut->info);
+  throw Failure("sequence {} has ended without all its frames", cut->info.job());
 }
 
+// A pass that somebody cancels is left out from then on, and the others go on.
 void SequenceSender::send_all(FarmClient& farm, const Source& source) {
   for (int pushes = 1; sequences_[furthest_behind()].next < frames_.size();) {
-    if (const Sequence& own = sequences_[furthest_behind()]; own.sent() < frames_.size())
-      check_not_abandoned(own.info);
+    if (Sequence& own = sequences_[furthest_behind()]; own.was_cut_short()) {
+      own.next = static_cast<uint32_t>(frames_.size());
+      continue;
+    }
     try {
       send_some(farm, source, furthest_behind());
       pushes = 1;
@@ -156,11 +178,14 @@ bool SequenceSender::await_room(FarmClient& farm, const std::string& refusal) {
   for (auto one = sequences_.rbegin(); one != sequences_.rend(); ++one) {
     if (one->sent() == 0) continue;
     one->info = look_up_job(farm, one->info.job());
-    if (one->finished() == one->sent()) continue;
-    for (const uint32_t before = one->finished(); one->finished() == before;) {
-      check_not_abandoned(one->info);
-      one->info = await_news(farm, one->info);
+    const auto has_ended = [&] { return one->info.state() >= pb::JobInfo::DONE; };
+    if (one->was_cut_short() && one->next < frames_.size()) {
+      one->next = static_cast<uint32_t>(frames_.size());
+      return true;
     }
+    if (one->finished() == one->sent() || has_ended()) continue;
+    for (const uint32_t before = one->finished(); one->finished() == before && !has_ended();)
+      one->info = await_news(farm, one->info);
     return true;
   }
   if (has_nothing_to_wait_for_) return false;

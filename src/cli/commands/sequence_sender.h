@@ -50,6 +50,10 @@ class SequenceSender {
   struct Sequence {
     uint32_t sent() const { return info.sequence().sent(); }
     uint32_t finished() const { return info.sequence().written() + info.sequence().failed(); }
+    // Whether it was cancelled, or failed, before it had all its frames.
+    bool was_cut_short() const {
+      return info.state() > pb::JobInfo::DONE && sent() < info.sequence().total();
+    }
 
     std::string request_key;
     pb::SequenceOrder terms;
@@ -60,6 +64,7 @@ class SequenceSender {
   size_t furthest_behind() const;
   int next_frame() const { return frames_[sequences_[furthest_behind()].next]; }
   bool has_begun() const { return sequences_.front().next > 0; }
+  void check_later_passes(FarmClient& farm) const;
   void cancel_all(FarmClient& farm) const;
   void send_some(FarmClient& farm, const Source& source, size_t pass);
   void send_all(FarmClient& farm, const Source& source);

@@ -152,8 +152,8 @@ void ApiHandler::submit(pb::SubmitRequest request, const Reply& reply) {
   }
   if (!is_printable(request.scene_name())) throw BadInput("a scene's name must be printable");
   request.set_supersedes(board_.latest(request.supersedes()));
-  if (sequences_.find(request.refines()) != nullptr)
-    return show_job(sequences_.refine(request), reply);
+  if (const Sequence* finished = sequences_.find(request.refines()))
+    return refine_sequence(request, *finished, reply);
   if (request.refines() != 0) return refine(request, reply);
   if (const std::optional<std::string> id = library_.id_named(request.scene());
       id && !request.name_was_removed()) {
@@ -256,6 +256,11 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
         request.refines());
   }
   pb::JobRecord record = new_refinement_record(request, finished);
+  require_saved_blobs(record, request.refines());
+  show_job(board_.add(std::move(record)), reply);
+}
+
+void ApiHandler::require_saved_blobs(const pb::JobRecord& record, uint32_t draft) {
   for (const BlobId& id : job_blobs(record)) {
     const bool is_saved = context_.store.exists()
                               ? context_.store.has(id) || board_.shots().is_recorded(id)
@@ -266,13 +271,12 @@ void ApiHandler::refine(const pb::SubmitRequest& request, const Reply& reply) {
     if (!context_.store.trouble.empty() && !directory_.holders(id).empty()) continue;
     if (!directory_.is_complete() || !directory_.holders(id).empty() ||
         board_.shots().is_recorded(id))
-      throw NotYetKnown("the shot of job {} is being copied", request.refines());
+      throw NotYetKnown("the shot of job {} is being copied", draft);
     throw RefusedForNow(
         "no worker that is up has blob {}, which job {} needs; bring one back, or submit the same "
         "shot again",
-        id.hex(), request.refines());
+        id.hex(), draft);
   }
-  show_job(board_.add(std::move(record)), reply);
 }
 
 // Keeps the job's blobs from garbage collection until the reply, when the job itself holds them. If
@@ -389,69 +393,6 @@ void ApiHandler::store_shot(const Submission& submission, const Reply& reply) {
       membership_.writable().size() < membership_.copies())
     return record_job("");
   directory_.store_common(submission.shot, submission.record.shot(), reply.catching(record_job));
-}
-
-void ApiHandler::remove(const pb::ApiRequest& request, const Reply& reply) {
-  const pb::RemoveRequest& removal = request.remove();
-  const std::string id = blob_id(removal.scene()).hex();
-  if (!library_.has_made(removal.change_key())) {
-    if (library_.is_late(removal, id, reply)) return;
-    if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end())
-      remove(scene->second, removal, artist_in(request));
-  }
-  context_.election.confirm([this, id, reply] {
-    pb::ApiResponse response;
-    if (const auto scene = library_.scenes().find(id); scene != library_.scenes().end())
-      *response.mutable_scene() = library_.info(scene->second);
-    reply.send(std::move(response));
-  });
-}
-
-// The source that was pushed under the name, or else the only one that has been submitted under it.
-// Zero if there is none, as when the name has been removed.
-uint64_t ApiHandler::file_meant_by(const std::string& name, const HeldScene& scene) const {
-  const pb::NameRecord* named = library_.names().find(name);
-  if (named == nullptr) return 0;
-  if (named->is_kept()) return named->source();
-  std::set<uint64_t> sources;
-  for (const uint32_t number : scene.pins()) {
-    const auto job = board_.jobs().find(number);
-    if (job == board_.jobs().end()) continue;
-    const pb::JobRecord& record = job->second.record();
-    if (record.source() != 0 && record.scene_name() == name) sources.insert(record.source());
-  }
-  return sources.size() == 1 ? *sources.begin() : 0;
-}
-
-// An artist may remove only their own names for a scene, and only their own jobs' images. The
-// images go first, so that a removal that etcd has is complete. Two people may have pushed the same
-// content, so the removal of a name leaves the images that were submitted by another name or by a
-// path, whatever has become of that name.
-void ApiHandler::remove(HeldScene& scene, const pb::RemoveRequest& removal,
-                        const std::string& artist) {
-  const std::string& id = scene.record().index().id();
-  const std::vector<std::string> names = library_.names_of(id);
-  const bool may_remove = artist.empty() || std::ranges::count(names, removal.name()) > 0;
-  const bool wants_only_images = names.empty() && !removal.jobs().empty();
-  if (!may_remove && !wants_only_images && !scene.record().removed())
-    throw BadInput("an artist can remove a scene only by a name of their own; ask an operator");
-  const bool keeps_a_name = std::ranges::count(names, removal.name()) < std::ssize(names);
-  const uint64_t own_file = file_meant_by(removal.name(), scene);
-  const auto is_spared = [&](const pb::JobRecord& job) {
-    const bool is_another_file = job.source() != 0 && job.source() != own_file;
-    const bool is_by_that_name = !is_another_file && job.scene_name() == removal.name();
-    return !removal.name().empty() && !is_by_that_name &&
-           (keeps_a_name || !job.scene_name().empty());
-  };
-  for (const uint32_t number : removal.jobs()) {
-    const auto job = board_.jobs().find(number);
-    if (job == board_.jobs().end() || !job->second.has_ended()) continue;
-    const pb::JobRecord& record = job->second.record();
-    if (is_spared(record)) continue;
-    if (record.scene() == id && (artist.empty() || record.artist() == artist))
-      board_.forget(number);
-  }
-  if (may_remove) library_.remove(scene, removal.name(), removal.change_key(), !artist.empty());
 }
 
 std::string ApiHandler::artist_of_job(uint32_t number) {

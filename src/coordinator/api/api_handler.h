@@ -38,8 +38,10 @@ class ApiHandler {
   void submit(pb::SubmitRequest request, const Reply& reply);
   void complete_shot(pb::SubmitRequest request, const Reply& reply);  // api_handler_shots.cpp
   void submit_frame(const pb::SubmitRequest& request, const Reply& reply);
-  // These five are in api_handler_sequences.cpp.
+  // These six are in api_handler_sequences.cpp.
   void submit_sequence(pb::SubmitRequest request, const Reply& reply);
+  void refine_sequence(const pb::SubmitRequest& request, const Sequence& finished,
+                       const Reply& reply);
   void take_frames(const std::shared_ptr<const SequenceRequest>& asked, uint32_t place,
                    const Reply& reply);
   uint32_t pass_repeated_frames(const SequenceRequest& asked, const Sequence& twin, uint32_t place);
@@ -47,6 +49,7 @@ class ApiHandler {
   void secure_reel(const std::shared_ptr<const SequenceRequest>& asked,
                    const std::shared_ptr<const NewReel>& reel, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
+  void require_saved_blobs(const pb::JobRecord& record, uint32_t draft);
   void check_names(const Submission& submission, const std::shared_ptr<const Shot>& shot,
                    const pb::BlobRef& index, const Reply& reply);
   bool is_a_repeat(const Submission& submission) const;
@@ -57,6 +60,7 @@ class ApiHandler {
                      const Reply& reply);
   void store_shot(const Submission& submission, const Reply& reply);
   Reply holding_blobs(const pb::JobRecord& record, const Reply& reply);
+  // These three are in api_handler_removals.cpp.
   void remove(const pb::ApiRequest& request, const Reply& reply);
   uint64_t file_meant_by(const std::string& name, const HeldScene& scene) const;
   void remove(HeldScene& scene, const pb::RemoveRequest& removal, const std::string& artist);

@@ -3,7 +3,6 @@
 // Frames that the farm has already are compared with what it recorded of them.
 
 #include "coordinator/api/api_handler.h"
-#include "coordinator/schedule/job_fit.h"
 
 namespace ferry {
 
@@ -47,28 +46,35 @@ void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) 
   const auto asked = std::make_shared<const SequenceRequest>(
       SequenceRequest{std::move(request), std::move(frames), std::move(digests),
                       context_.runtime.now() + Reply::kTimeout});
-  if (twin != nullptr) return take_frames(asked, asked->first(), reply);
+  const auto go_on = [this, asked, reply] {
+    if (asked->request.sequence().only_checks()) return reply.send({});
+    take_frames(asked, asked->first(), reply);
+  };
+  if (twin != nullptr) return go_on();
 
   const std::shared_ptr<Outputs>& outputs = context_.options.outputs;
   if (!outputs) throw BadInput(kNoOutputs);
-  const auto denoises = [&](const auto& worker) {
-    return membership_[worker.second].record.denoisers() > 0;
-  };
-  if (asked->request.sequence().denoise() && !outputs->can_denoise() &&
-      std::ranges::none_of(membership_.known(), denoises))
-    throw BadInput("--denoise: neither the leader nor any worker has the denoiser");
   const auto is_judged = std::make_shared<bool>(false);
-  const Outputs::Done judge = lifetime_.guard(
-      reply.catching([this, asked, reply, is_judged](const Outputs::Answer& answer) {
+  const Outputs::Done judge =
+      lifetime_.guard(reply.catching([go_on, is_judged](const Outputs::Answer& answer) {
         if (*is_judged) return;
         *is_judged = true;
         if (!answer.trouble.empty()) throw BadInput("{}", answer.trouble);
-        take_frames(asked, asked->first(), reply);
+        go_on();
       }));
   pb::SequenceOrder order = asked->request.sequence();
   order.clear_shots();
   outputs->inspect(std::move(order), judge);
   context_.runtime.after(kReportingTime, [judge] { judge({}); });
+}
+
+void ApiHandler::refine_sequence(const pb::SubmitRequest& request, const Sequence& finished,
+                                 const Reply& reply) {
+  if (const Sequence* twin = sequences_.twin_of(request)) return show_job(twin->number(), reply);
+  if (!context_.store.exists()) membership_.require_writers();
+  for (const auto& [first, reel] : finished.reels())
+    require_saved_blobs(reel.needs(), finished.number());
+  show_job(sequences_.refine(request), reply);
 }
 
 // The request's frames before `place` have been dealt with.
@@ -134,11 +140,11 @@ void ApiHandler::secure_reel(const std::shared_ptr<const SequenceRequest>& asked
   const pb::JobRecord& needs = reel->record.needs();
   const Sequence* twin = sequences_.twin_of(asked->request);
   const bool is_repeated = twin != nullptr && first_of(reel->record) < twin->intended().sent();
-  if (twin == nullptr) {
-    check_fit(reel->first.record, &library_.find_kept(asked->request.scene()), membership_);
-    if (membership_.can_take_new_data()) board_.check_room(reel->first.record);
-  } else if (!is_repeated) {
-    check_fit(needs, &library_.find_kept(asked->request.scene()), membership_);
+  if (!is_repeated) {
+    sequences_.check_size(asked->request, *reel);
+    // As for a job, what the farm has lost is stored again even if it has no room for the rest.
+    if (membership_.can_take_new_data() && !board_.awaits_a_blob_of(needs))
+      sequences_.check_room(asked->request, *reel);
   }
   const auto accept = [this, asked, reel](const Reply& holding) {
     take_frames(asked, accept_reel(*asked, *reel), holding);

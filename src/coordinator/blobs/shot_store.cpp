@@ -24,7 +24,7 @@ std::map<BlobId, uint64_t> own_blobs(const pb::JobRecord& job) {
 
 bool ShotStore::is_for_etcd(const pb::JobRecord& job) {
   return job.format() <= kLatestJobFormat &&
-         (!job.transient() || job.shot().bytes() < kLargeShotBytes);
+         (!job.transient() || job.sequence() != 0 || job.shot().bytes() < kLargeShotBytes);
 }
 
 bool ShotStore::Blob::is_needed(const IsUnfinished& is_unfinished) const {
@@ -91,7 +91,7 @@ void ShotStore::check_share(const pb::JobRecord& job, const RecordedShots::Packe
 }
 
 void ShotStore::record(const BlobId& shot, const RecordedShots::Packed& packed,
-                       const IsUnfinished& is_unfinished) {
+                       const IsUnfinished& is_unfinished, bool was_admitted) {
   if (recorded_.has(shot)) return;
   const auto is_full_without = [&](uint64_t freed) {
     return recorded_.bytes() - freed + packed->size() > kRoomInEtcd;
@@ -107,7 +107,7 @@ void ShotStore::record(const BlobId& shot, const RecordedShots::Packed& packed,
     spare.emplace(bytes, next->first);
     spare_bytes += bytes;
   }
-  if (is_full_without(spare_bytes) && needs_shared_room(packed)) {
+  if (is_full_without(spare_bytes) && needs_shared_room(packed) && !was_admitted) {
     throw NoRoom(
         fmt::format("compressed, the shot takes {}, and those of unfinished jobs {} of the {} "
                     "that etcd has for them",
@@ -228,8 +228,8 @@ void ShotStore::recharge(Blob& blob) {
   charges_[*blob.payer] += blob.bytes;
 }
 
-uint64_t ShotStore::bytes_charged_to(const pb::JobRecord& job) const {
-  const auto charge = charges_.find(job.number());
+uint64_t ShotStore::bytes_charged_to(uint32_t job) const {
+  const auto charge = charges_.find(job);
   return charge == charges_.end() ? 0 : charge->second;
 }
 

@@ -15,7 +15,7 @@ namespace ferry {
 // copies.
 //
 // A shot cannot be made again, so etcd has it too, for as long as it has the job. There are two
-// exceptions: a transient job's large shot, which its client still has, and a finished job's large
+// exceptions: a transient job's large shot, if a client still has it, and a finished job's large
 // shot whose room an unfinished job needs.
 class ShotStore {
  public:
@@ -40,12 +40,16 @@ class ShotStore {
   // Throws NoRoom if the job's artist has had their share of the room in etcd.
   void check_share(const pb::JobRecord& job, const RecordedShots::Packed& packed,
                    const IsUnfinished& is_unfinished) const;
-  // Writes a shot to etcd, unless it is there. Throws NoRoom if those of unfinished jobs fill it.
+  // Writes a shot to etcd, unless it is there. Throws NoRoom if those of unfinished jobs fill it,
+  // unless it is of a frame that `was_admitted` with its sequence.
   void record(const BlobId& shot, const RecordedShots::Packed& packed,
-              const IsUnfinished& is_unfinished);
+              const IsUnfinished& is_unfinished, bool was_admitted = false);
   // Gets a shot's text from etcd's copy, or else from a worker or the store.
   void read(const pb::BlobRef& shot, const std::function<void(Result<Bytes>)>& done);
   bool is_recorded(const BlobId& shot) const { return recorded_.has(shot); }
+  uint64_t bytes_in_etcd(const BlobId& shot) const {
+    return recorded_.has(shot) ? recorded_.all().at(shot)->size() : 0;
+  }
   bool is_needed(const BlobId& id, const IsUnfinished& is_unfinished) const {
     return blobs_.contains(id) && blobs_.at(id).is_needed(is_unfinished);
   }
@@ -59,7 +63,7 @@ class ShotStore {
   // The bytes that a new job would add.
   uint64_t bytes_wanted_by(const pb::JobRecord& job) const;
   // A blob is charged to the newest job that has it, which is likely to be the last to expire.
-  uint64_t bytes_charged_to(const pb::JobRecord& job) const;
+  uint64_t bytes_charged_to(uint32_t job) const;
 
   // Gives the job's shot to a worker ahead of its turn, if only etcd has it.
   void hasten(const pb::JobRecord& job, BlobCopier& copier);

@@ -108,7 +108,11 @@ bool JobBoard::load_some() {
 
 // Call it in the jobs' listing order, so that a restart takes over from the job before it.
 void JobBoard::note_names(const pb::JobRecord& record) {
-  if (record.sequence() == 0) keys_.give(record.request_key(), record.number());
+  if (record.sequence() == 0) {
+    keys_.give(record.request_key(), record.number());
+  } else {
+    rooms().add_job(record.sequence(), record.number());
+  }
   for (const uint32_t earlier : record.restarts()) restarted_[earlier] = record.number();
 }
 
@@ -214,6 +218,16 @@ bool JobBoard::awaits_shot(const BlobId& shot) const {
   });
 }
 
+bool JobBoard::awaits_a_blob_of(const pb::JobRecord& job) const {
+  return std::ranges::any_of(job_blobs(job), [&](const BlobId& id) {
+    return is_in_use(id) && directory_.holders(id).empty();
+  });
+}
+
+void JobBoard::check_size(const pb::JobRecord& record) const {
+  retention_.check_size_of(record, &library_.find_kept(record.scene()));
+}
+
 void JobBoard::check_room(const pb::JobRecord& record) const {
   const uint32_t superseded = record.supersedes();
   if (superseded != 0 && !context_.numbers.was_given(superseded))
@@ -234,9 +248,20 @@ uint32_t JobBoard::add(pb::JobRecord record, const std::shared_ptr<const Bytes>&
                        const RecordedShots::Packed& packed) {
   record.set_supersedes(latest(record.supersedes()));
   check_room(record);
-  // This throws if the scene has been removed, which does not stop a sequence that was accepted.
-  if (record.sequence() == 0) library_.find_by_id(record.scene());
+  library_.find_by_id(record.scene());  // It throws if the scene has been removed.
   if (packed) record_shot(record, packed);
+  return enter(std::move(record), shot);
+}
+
+uint32_t JobBoard::add_frame(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot,
+                             const RecordedShots::Packed& packed) {
+  if (rooms().jobs_of(record.sequence()).empty()) {
+    shots_.record(blob_id(record.shot()), packed, std::bind_front(&JobBoard::is_unfinished, this),
+                  true);
+  } else {
+    check_room(record);
+    record_shot(record, packed);
+  }
   return enter(std::move(record), shot);
 }
 
@@ -312,9 +337,20 @@ pb::JobInfo JobBoard::info(const Job& job, bool in_detail) const {
 
 bool JobBoard::is_unfinished(uint32_t number) const {
   if (const auto job = jobs_.find(number); job != jobs_.end()) return !job->second.has_ended();
-  const auto later = for_later_.lower_bound({number, 0});
-  return being_recorded_.contains(number) ||
-         (later != for_later_.end() && later->first.first == number);
+  return being_recorded_.contains(number) || retention_.sequences.is_unfinished(number);
+}
+
+// A frame that is yet to be a job is taken to cost what one that is under way does.
+double JobBoard::backlog() const {
+  double backlog = scheduler_.backlog(open_.jobs());
+  for (const auto& [number, room] : retention_.sequences.all()) {
+    const Job* example = nullptr;
+    for (const uint32_t job : retention_.sequences.jobs_of(number)) {
+      if (example == nullptr && jobs_.contains(job)) example = &jobs_.at(job);
+    }
+    backlog += scheduler_.seconds_for(room.paths, room.scene, example);
+  }
+  return backlog;
 }
 
 bool JobBoard::is_in_use(const BlobId& id) const {
@@ -410,7 +446,7 @@ void JobBoard::expire() {
   last_expiry_ = context_.runtime.now();
   forget_one_set_aside();
   look_for_awaited_scenes();
-  retention_.claim_room(being_recorded_);
+  claim_room();
   for (const uint32_t number : retention_.images_in_the_way()) open_.evict(jobs_.at(number));
   std::vector<uint32_t> expired = retention_.review();
   expired.resize(min(expired.size(), kMaxExpiredAtOnce));
@@ -438,6 +474,7 @@ void JobBoard::forget(uint32_t number) {
     if (found != restarted_.end() && found->second == number) restarted_.erase(found);
   }
   keys_.take_back(record.request_key(), number);
+  if (record.sequence() != 0) rooms().remove_job(record.sequence(), number);
   shots_.remove(jobs_.at(number).intended());
   list_.remove(jobs_.at(number).id());
   open_.forget(number);

@@ -44,17 +44,26 @@ class JobBoard {
   // Whether that is so of an open job with this shot.
   bool awaits_shot(const BlobId& shot) const;
 
+  // Whether the shot or an image of this job is one that unfinished work has lost.
+  bool awaits_a_blob_of(const pb::JobRecord& job) const;
+
   // Whether an unfinished job has brought this blob.
   bool is_in_use(const BlobId& id) const;
   // Whether this leader cannot list the store, and a job's record shows that the image was there.
   bool is_presumed_stored(const pb::BlobRef& image) const;
-  // Throws NoRoom or BadInput. A job can use the place in the queue of the job that it supersedes.
+  // Throws BadInput if the job could never run.
+  void check_size(const pb::JobRecord& record) const;
+  // Throws that or NoRoom. A job can use the place in the queue of the job that it supersedes, and
+  // a sequence's frame the room that its sequence is not using.
   void check_room(const pb::JobRecord& record) const;
   // Numbers the job and starts to write it to etcd, in one transaction with the cancellation of the
   // job that it supersedes. It is on the board once any later write has committed. `shot` is the
   // text of its shot, if the caller has it, and `packed` is that as etcd is to have it.
   uint32_t add(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot = nullptr,
                const RecordedShots::Packed& packed = nullptr);
+  // The same for a frame of a sequence. It is never refused while that has no other job.
+  uint32_t add_frame(pb::JobRecord record, const std::shared_ptr<const Bytes>& shot,
+                     const RecordedShots::Packed& packed);
   // Expires a job that has ended.
   void forget(uint32_t number);
   // Writes the shot to etcd. Throws NoRoom if its artist has had their share of the room there.
@@ -65,7 +74,12 @@ class JobBoard {
   void hold_for_later(const pb::JobRecord& needs);
   void release(const pb::JobRecord& needs);
   const auto& held_for_later() const { return for_later_; }
-  // For one copy of new blobs.
+  SequenceRooms& rooms() { return retention_.sequences; }
+  const SequenceRooms& rooms() const { return retention_.sequences; }
+  // Call it when one of those has grown, so that nothing else is given that room.
+  void claim_room() { retention_.claim_room(being_recorded_); }
+  // This and the next are for one copy of new blobs.
+  uint64_t room_for_images() const { return retention_.free_bytes(being_recorded_); }
   uint64_t room_for_scenes() const {
     return context_.disks.room_for_scenes(membership_.writable()) / membership_.wanted_copies();
   }
@@ -76,7 +90,8 @@ class JobBoard {
   pb::JobInfo info(const Job& job, bool in_detail) const;
   ShotStore& shots() { return shots_; }
   pb::RoomInfo room() const { return retention_.info(); }
-  double backlog() const { return scheduler_.backlog(open_.jobs()); }
+  // The seconds of a thread that the jobs and sequences still need.
+  double backlog() const;
 
   // Starts a few of another kernel's unfinished jobs again. Each new job is
   // recorded in one transaction with the end of the old, and has its place in the queue, however

@@ -60,7 +60,7 @@ Duration Retention::kept_for(const Job& job) const {
 }
 
 uint64_t Retention::bytes_of(const Job& job) const {
-  return image_bytes(job) + shots_.bytes_charged_to(job.record());
+  return image_bytes(job) + shots_.bytes_charged_to(job.record().number());
 }
 
 // Returns the workers that are staying, and those that have been down for less than `absence`.
@@ -171,15 +171,18 @@ uint64_t Retention::tiles_of_the_whole_farm() const {
 Retention::Backlogs Retention::backlogs(const std::map<uint32_t, pb::JobRecord>& arriving,
                                         uint32_t but) const {
   Backlogs backlogs;
-  const auto count = [&](const pb::JobRecord& record) {
-    backlogs.by_artist[record.artist()] += record.film_bytes();
-    backlogs.all += record.film_bytes();
+  const auto count = [&](std::string_view artist, uint64_t bytes) {
+    backlogs.by_artist[artist] += bytes;
+    backlogs.all += bytes;
   };
   for (const auto& [number, job] : jobs_) {
     if (!job.has_ended() && job.needs_tracing() && !holds_no_room(job) && number != but)
-      count(job.record());
+      count(job.record().artist(), job.record().film_bytes());
   }
-  for (const auto& entry : arriving) count(entry.second);
+  for (const auto& [number, record] : arriving) count(record.artist(), record.film_bytes());
+  for (const UnusedRoom& room : unused_rooms(arriving)) {
+    if (room.film_bytes > 0 && room.sequence != but) count(room.tenant.artist, room.film_bytes);
+  }
   return backlogs;
 }
 
@@ -209,8 +212,37 @@ std::optional<Tenant> Retention::tenant_of(const Job& job) const {
 }
 
 Tenant Retention::tenant_of(const pb::JobRecord& arriving) const {
-  return {arriving.artist(), arriving.film_bytes() + shots_.bytes_charged_to(arriving),
+  return {arriving.artist(), arriving.film_bytes() + shots_.bytes_charged_to(arriving.number()),
           kLongestGuess, context_.options.limits.keep_images, arriving.tiles()};
+}
+
+std::vector<Retention::UnusedRoom> Retention::unused_rooms(
+    const std::map<uint32_t, pb::JobRecord>& arriving) const {
+  const auto unfinished = [&](uint32_t number) -> const pb::JobRecord* {
+    if (arriving.contains(number)) return &arriving.at(number);
+    const auto job = jobs_.find(number);
+    return job == jobs_.end() || job->second.has_ended() ? nullptr : &job->second.record();
+  };
+  std::vector<UnusedRoom> unused;
+  for (const auto& [number, room] : sequences.all()) {
+    Tenant tenant{.artist = room.artist, .jobs = 0};
+    if (room.has_ended) {
+      tenant.kept_for = context_.options.limits.keep_images;
+    } else {
+      tenant = {room.artist, room.film_bytes, kLongestGuess, {}, room.tiles};
+    }
+    for (const uint32_t job : sequences.jobs_of(number)) {
+      const pb::JobRecord* record = unfinished(job);
+      if (record == nullptr) continue;
+      tenant.jobs = 0;
+      tenant.image_bytes -= min(tenant.image_bytes, record->film_bytes());
+      tenant.tiles -= min<uint64_t>(tenant.tiles, record->tiles());
+    }
+    const uint64_t film_bytes = tenant.image_bytes;
+    tenant.image_bytes += shots_.bytes_charged_to(number);
+    unused.push_back({number, film_bytes, tenant});
+  }
+  return unused;
 }
 
 void Retention::Census::add(const Tenant& tenant) {
@@ -223,7 +255,7 @@ void Retention::Census::add(const Tenant& tenant) {
   if (is_new) return;
   sum.image_bytes += tenant.image_bytes;
   sum.tiles += tenant.tiles;
-  ++sum.jobs;
+  sum.jobs += tenant.jobs;
 }
 
 bool Retention::fits_beside_the_census(const pb::JobRecord& record, uint64_t bytes) const {
@@ -257,6 +289,7 @@ void Retention::admit(const pb::JobRecord& record,
 }
 
 void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
+  const std::vector<UnusedRoom> unused = unused_rooms(arriving);
   census_.reset();
   if (jobs_.size() >= kLeastJobsForACensus) {
     census_ = Census{.ended_bytes = ended_bytes()};
@@ -264,6 +297,7 @@ void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
       if (const std::optional<Tenant> tenant = tenant_of(entry.second)) census_->add(*tenant);
     }
     for (const auto& entry : arriving) census_->add(tenant_of(entry.second));
+    for (const UnusedRoom& room : unused) census_->add(room.tenant);
   }
   context_.memory.jobs = 0;
   for (const auto& [number, job] : jobs_) {
@@ -272,6 +306,8 @@ void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
   }
   for (const auto& entry : arriving)
     context_.memory.jobs += leader_bytes_of(entry.second.tiles(), false);
+  for (const UnusedRoom& room : unused)
+    context_.memory.jobs += leader_bytes_of(room.tenant.tiles, false);
 
   const Backlogs queue = backlogs(arriving);
   const bool is_capped = queue.all > 0 && context_.store.exists();
@@ -282,16 +318,26 @@ void Retention::claim_room(const std::map<uint32_t, pb::JobRecord>& arriving) {
       context_.disks.concession() ? membership_.spread_of_jobs() : Spread{copies()});
 }
 
+void Retention::check_size_of(const pb::JobRecord& record, const HeldScene* scene) const {
+  if (record.sequence() == 0) {
+    check_fit(record, scene, membership_);
+  } else if (const std::string why = why_it_can_never_run(record, scene, membership_);
+             !why.empty()) {
+    throw BadInput("{}", why);
+  }
+  const uint64_t bytes = record.film_bytes() + shots_.bytes_wanted_by(record);
+  if (const uint64_t most = context_.options.limits.image_bytes; bytes > most) {
+    throw BadInput("the image and its shot would take about {}, and the farm keeps {} at most",
+                   format_size(bytes), format_size(most));
+  }
+}
+
 void Retention::check_room_for(const pb::JobRecord& record,
                                const std::map<uint32_t, pb::JobRecord>& arriving,
                                const HeldScene* scene) const {
-  check_fit(record, scene, membership_);
+  check_size_of(record, scene);
   const JobLimits& stated = context_.options.limits;
   const uint64_t bytes = record.film_bytes() + shots_.bytes_wanted_by(record);
-  if (bytes > stated.image_bytes) {
-    throw BadInput("the image and its shot would take about {}, and the farm keeps {} at most",
-                   format_size(bytes), format_size(stated.image_bytes));
-  }
   if (fits_beside_the_census(record, bytes)) return;
   JobLimits most = limits(membership_.writable());
   most.tiles = stated.tiles;
@@ -307,6 +353,9 @@ void Retention::check_room_for(const pb::JobRecord& record,
     tenants.push_back(*tenant);
   }
   for (const auto& entry : arriving) tenants.push_back(tenant_of(entry.second));
+  for (const UnusedRoom& room : unused_rooms(arriving)) {
+    if (room.sequence != record.sequence()) tenants.push_back(room.tenant);
+  }
   std::optional<uint64_t> inherited_tiles;
   if (const auto old = jobs_.find(record.supersedes());
       old != jobs_.end() && old->second.can_be_superseded())
@@ -315,9 +364,17 @@ void Retention::check_room_for(const pb::JobRecord& record,
   check_room(tenants, record.artist(), bytes, record.tiles(), most, inherited_tiles,
              spare ? most_kept_tiles(membership_.writable(), membership_) : stated.tiles);
   // That counts the room of images which are past their time, but a job must have it beforehand.
-  if (spare)
-    check_disks_for(record, bytes, backlogs(arriving, inherited_tiles ? record.supersedes() : 0),
-                    *spare);
+  const uint32_t gives_way = inherited_tiles ? record.supersedes() : record.sequence();
+  if (spare) check_disks_for(record, bytes, backlogs(arriving, gives_way), *spare);
+}
+
+uint64_t Retention::free_bytes(const std::map<uint32_t, pb::JobRecord>& arriving) const {
+  uint64_t taken = 0;
+  for (const auto& entry : jobs_) taken += tenant_of(entry.second).value_or(Tenant{}).image_bytes;
+  for (const auto& entry : arriving) taken += tenant_of(entry.second).image_bytes;
+  for (const UnusedRoom& room : unused_rooms(arriving)) taken += room.tenant.image_bytes;
+  const uint64_t most = limits(membership_.writable()).image_bytes;
+  return most - min(most, taken);
 }
 
 // With a store, this is the only limit that the disks set, and so the one to share out. Images that

@@ -2,6 +2,7 @@
 
 #include "coordinator/blobs/shot_store.h"
 #include "coordinator/board/admission.h"
+#include "coordinator/board/sequence_rooms.h"
 #include "coordinator/jobs/job.h"
 
 namespace ferry {
@@ -29,8 +30,11 @@ class Retention {
 
   // For how much longer a job that has ended must be kept.
   Duration kept_for(const Job& job) const;
-  // Throws NoRoom, or BadInput if the job could never run. `arriving` has the jobs that are
-  // accepted but not yet on the board.
+  // Throws BadInput if the job could never run. A frame of a sequence that was accepted need not
+  // suit a small worker that has joined since.
+  void check_size_of(const pb::JobRecord& record, const HeldScene* scene) const;
+  // The same, and throws NoRoom if it does not fit now. `arriving` has the jobs that are accepted
+  // but not yet on the board. A frame may have whatever room its sequence is not using.
   void check_room_for(const pb::JobRecord& record,
                       const std::map<uint32_t, pb::JobRecord>& arriving,
                       const HeldScene* scene = nullptr) const;
@@ -44,7 +48,11 @@ class Retention {
   std::vector<uint32_t> images_in_the_way();
   // Whether blobs take half of the disks, or something has just been refused for want of room.
   bool are_disks_crowded() const;
+  // How many more bytes of images and shots the farm would admit.
+  uint64_t free_bytes(const std::map<uint32_t, pb::JobRecord>& arriving) const;
   pb::RoomInfo info() const;
+
+  SequenceRooms sequences;
 
  private:
   using Workers = std::vector<WorkerNumber>;
@@ -62,6 +70,14 @@ class Retention {
     void add(const Tenant& tenant);
   };
 
+  // The part of a sequence's room that none of its unfinished jobs has.
+  struct UnusedRoom {
+    uint32_t sequence;
+    uint64_t film_bytes;
+    Tenant tenant;  // With the sequence's shots and images as well.
+  };
+
+  std::vector<UnusedRoom> unused_rooms(const std::map<uint32_t, pb::JobRecord>& arriving) const;
   uint64_t ended_bytes() const;
   std::optional<Tenant> tenant_of(const Job& job) const;
   Tenant tenant_of(const pb::JobRecord& arriving) const;
@@ -74,7 +90,8 @@ class Retention {
   JobLimits limits(const Workers& workers, std::optional<uint64_t> ended = {}) const;
   JobLimits limits_of_the_whole_farm() const;
   std::optional<uint64_t> spare_room(const Workers& workers) const;
-  // What the unfinished and `arriving` jobs but one may yet write of each copy.
+  // What the unfinished and `arriving` jobs and the sequences, but for one, may yet write of each
+  // copy.
   Backlogs backlogs(const std::map<uint32_t, pb::JobRecord>& arriving, uint32_t but = 0) const;
   uint64_t claim_of(const Backlogs& backlogs, uint64_t spare) const;
   void check_disks_for(const pb::JobRecord& record, uint64_t bytes, const Backlogs& backlogs,

@@ -51,11 +51,11 @@ void Drainer::check_can_drain(WorkerNumber worker) const {
         "have the room; add a worker first",
         name);
   }
-  if (const Job* job = job_that_needs(goes)) {
+  if (const std::optional<uint32_t> job = job_that_needs(goes)) {
     throw RefusedForNow(
         "without {}, no worker would have the memory for the shot or the scene of job {}, or the "
         "disks no room for its image; add a worker, or wait for the job",
-        name, job->record().number());
+        name, *job);
   }
   uint64_t memory = 0;
   for (const WorkerNumber other : membership_.writable())
@@ -70,8 +70,10 @@ void Drainer::check_can_drain(WorkerNumber worker) const {
   }
 }
 
-// Returns an unfinished job that only workers that are to go can load or hold, if there is one.
-const Job* Drainer::job_that_needs(const std::function<bool(WorkerNumber)>& goes) const {
+// Returns an unfinished job or sequence that only workers that are to go can load or hold, if there
+// is one.
+std::optional<uint32_t> Drainer::job_that_needs(
+    const std::function<bool(WorkerNumber)>& goes) const {
   std::vector<WorkerNumber> going;
   std::vector<WorkerNumber> staying;
   for (const WorkerNumber worker : membership_.up()) {
@@ -79,20 +81,29 @@ const Job* Drainer::job_that_needs(const std::function<bool(WorkerNumber)>& goes
     std::vector<WorkerNumber>& side = goes(worker) ? going : staying;
     side.push_back(worker);
   }
-  if (going.empty()) return nullptr;
+  if (going.empty()) return std::nullopt;
   const uint64_t room_left = room_when_empty(staying, membership_);
   std::vector<WorkerNumber> all = staying;
   all.insert(all.end(), going.begin(), going.end());
   const uint64_t room = room_when_empty(all, membership_);
+  const auto needs_them = [&](const pb::JobRecord& record, const HeldScene* scene) {
+    return (record.film_bytes() > room_left && record.film_bytes() <= room) ||
+           (can_any_load(record, scene, going, membership_) &&
+            !can_any_load(record, scene, staying, membership_));
+  };
   for (const auto& [number, job] : board_.open_jobs()) {
-    if (job->has_ended() || !job->needs_tracing()) continue;
-    const pb::JobRecord& record = job->record();
-    if ((record.film_bytes() > room_left && record.film_bytes() <= room) ||
-        (can_any_load(record, &job->scene(), going, membership_) &&
-         !can_any_load(record, &job->scene(), staying, membership_)))
-      return job;
+    if (!job->has_ended() && job->needs_tracing() && needs_them(job->record(), &job->scene()))
+      return number;
   }
-  return nullptr;
+  for (const auto& [place, later] : board_.held_for_later()) {
+    if (!board_.rooms().is_unfinished(place.first)) continue;
+    const SequenceRooms::Room& kept = board_.rooms().all().at(place.first);
+    pb::JobRecord largest;
+    largest.set_frame_bytes(kept.frame_bytes);
+    largest.set_film_bytes(kept.film_bytes);
+    if (needs_them(largest, &library_.scenes().at(later.first.scene()))) return place.first;
+  }
+  return std::nullopt;
 }
 
 void Drainer::review() {
@@ -107,7 +118,7 @@ void Drainer::review() {
   membership_revision_ = membership_.revision();
   last_review_ = now;
   const auto drains = [&](WorkerNumber one) { return membership_[one].is_unwanted(); };
-  membership_.set_needs_the_draining(job_that_needs(drains) != nullptr);
+  membership_.set_needs_the_draining(job_that_needs(drains).has_value());
   const std::vector<WorkerNumber> departing = membership_.departing();
   search_.choose_images(departing);
   for (const WorkerNumber worker : departing) membership_.set_needed_for(worker, need_for(worker));

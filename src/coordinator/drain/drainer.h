@@ -28,7 +28,7 @@ class Drainer {
  private:
   void apply(const pb::WorkerChange& change, WorkerNumber worker);
   void check_can_drain(WorkerNumber worker) const;
-  const Job* job_that_needs(const std::function<bool(WorkerNumber)>& goes) const;
+  std::optional<uint32_t> job_that_needs(const std::function<bool(WorkerNumber)>& goes) const;
   std::string need_for(WorkerNumber worker);
   bool hands_over_blobs(WorkerNumber worker) const;
   void forget_one_of_the_dead();

@@ -21,11 +21,6 @@ uint64_t film_bytes(const Shot& shot) {
          (film.channel_count() * kUsualSumBytes + film.parts().bytes_in_a_state(shot.samples));
 }
 
-void note_sizes(const Shot& shot, pb::JobRecord& record) {
-  record.set_film_bytes(film_bytes(shot));
-  if (uses_light_cache(shot)) record.set_training_bytes(film_bytes(training_shot(shot)));
-}
-
 void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& record) {
   record.set_scene(old.scene());
   record.set_scene_name(old.scene_name());
@@ -44,6 +39,11 @@ void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& recor
 }
 
 }  // namespace
+
+void note_sizes(const Shot& shot, pb::JobRecord& record) {
+  record.set_film_bytes(film_bytes(shot));
+  if (uses_light_cache(shot)) record.set_training_bytes(film_bytes(training_shot(shot)));
+}
 
 pb::JobRecord outline_of(const pb::SubmitRequest& request) {
   pb::JobRecord record;

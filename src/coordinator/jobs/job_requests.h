@@ -9,6 +9,9 @@ pb::JobRecord outline_of(const pb::SubmitRequest& request);
 // Says how the job differs from the outline of what is asked for, or nothing if it does not.
 std::string_view difference_between(const pb::JobRecord& asked, const pb::JobRecord& job);
 
+// Sets what the shot's tiles, and those of its training, take of the disks.
+void note_sizes(const Shot& shot, pb::JobRecord& record);
+
 // These build a new job's record from its request. They throw BadInput.
 pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene);
 pb::JobRecord new_job_record(const pb::SubmitRequest& request, const pb::SceneRecord& scene,

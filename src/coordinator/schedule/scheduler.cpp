@@ -213,11 +213,20 @@ std::vector<Claim> Scheduler::claims_of(std::span<Job* const> wanting) const {
   return claims;
 }
 
+double Scheduler::cost_of_a_path(const std::string& scene, double threads) const {
+  const auto found = effort_by_scene_.find(scene);
+  const Effort effort = found != effort_by_scene_.end() ? found->second : Effort{};
+  return seconds_a_path(effort, kUsualSecondsAPath, threads);
+}
+
 double Scheduler::cost_of_a_path(const Job& job, double threads) const {
-  const auto scene = effort_by_scene_.find(job.host().id());
-  const Effort effort = scene != effort_by_scene_.end() ? scene->second : Effort{};
-  return seconds_a_path(job.accounts().effort(),
-                        seconds_a_path(effort, kUsualSecondsAPath, threads), threads);
+  return seconds_a_path(job.accounts().effort(), cost_of_a_path(job.host().id(), threads), threads);
+}
+
+double Scheduler::seconds_for(uint64_t paths, const std::string& scene, const Job* example) const {
+  if (paths == 0) return 0;
+  return static_cast<double>(paths) * (example != nullptr ? cost_of_a_path(*example, threads())
+                                                          : cost_of_a_path(scene, threads()));
 }
 
 double Scheduler::backlog(const std::map<uint32_t, Job*>& jobs) const {

@@ -20,6 +20,9 @@ class Scheduler {
   void review(const std::map<uint32_t, Job*>& jobs);
   // The seconds of a thread that the jobs still need. Those count too that wait for workers.
   double backlog(const std::map<uint32_t, Job*>& jobs) const;
+  // The same for paths of that scene which have no job yet, and are like those of `example`, if
+  // any.
+  double seconds_for(uint64_t paths, const std::string& scene, const Job* example) const;
   void add_to_plan(uint64_t since, pb::Plan& plan) const;
 
  private:
@@ -49,6 +52,7 @@ class Scheduler {
   void begin(size_t place, bool is_alone);
   std::vector<Claim> claims_of(std::span<Job* const> wanting) const;
   double threads() const;
+  double cost_of_a_path(const std::string& scene, double threads) const;
   double cost_of_a_path(const Job& job, double threads) const;
   Waits waits_for_memory();
   void limit_jobs_per_artist(Waits& waits) const;

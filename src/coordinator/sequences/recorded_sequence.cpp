@@ -74,6 +74,16 @@ void RecordedSequence::spend() {
   save();
 }
 
+void RecordedSequence::give_up_scene(const std::string& id) {
+  FERRY_ASSERT(has_ended());
+  spend();
+  std::erase_if(reels_, [&](const auto& entry) {
+    const bool has_it = entry.second.needs().scene() == id;
+    if (has_it) drop(entry.second);
+    return has_it;
+  });
+}
+
 void RecordedSequence::save(Election::Writes writes, Runtime::Task on_commit) {
   writes[record_key(number())] = intended_.SerializeAsString();
   context_.leader.history.write(

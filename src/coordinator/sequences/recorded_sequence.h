@@ -63,6 +63,8 @@ class RecordedSequence {
   void end(pb::JobRecord::Ending ending, const std::string& failure = "");
   // From now on it keeps no reel that is finished, and so cannot be refined.
   void spend();
+  // Spends a sequence that has ended, and lets go of that scene at once.
+  void give_up_scene(const std::string& id);
   void save(
       Election::Writes writes = {}, Runtime::Task on_commit = [] {});
 

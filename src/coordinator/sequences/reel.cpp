@@ -3,6 +3,7 @@
 #include "base/frame_list.h"
 #include "coordinator/blobs/shot_store.h"
 #include "coordinator/jobs/job_requests.h"
+#include "coordinator/sequences/frame_sizes.h"
 #include "protocol/outputs.h"
 #include "render/frame.h"
 #include "render/image/image_output.h"
@@ -98,12 +99,12 @@ NewReel make_reel(const pb::SubmitRequest& request, std::span<const int> frames,
     const std::string& json = order.shots().empty()
                                   ? request.shot()
                                   : order.shots(static_cast<int>(place - order.first()));
-    const Shot shot = shot_at(json, frames[place], order, index);
+    Shot shot = shot_at(json, frames[place], order, index);
     one.set_shot(shot_to_json(shot));
-    pb::JobRecord record = new_job_record(one, scene, shot);
+    const pb::JobRecord record = new_job_record(one, scene, shot);
     const auto named = shot_blobs(shot);
     if (place == first) {
-      reel.first = with_shot(std::move(record), one.shot());
+      reel.first = with_shot(record, one.shot());
       reel.samples = shot.samples;
       reel.pixels = shot.window().area();
       images.assign(named.begin(), named.end());
@@ -113,9 +114,10 @@ NewReel make_reel(const pb::SubmitRequest& request, std::span<const int> frames,
     text_bytes += one.shot().size();
     if (edit_bytes > kMostEditBytes || !std::ranges::equal(named, images)) break;
     *edits.add_edits() = std::move(edit);
+    add_sizes(sizes_of_frame(record, std::move(shot), order), reel.sizes);
   }
 
-  // It has no image of its own, and takes no room for one.
+  // It has no image of its own. Its sequence keeps the room for one.
   pb::JobRecord& needs = *reel.record.mutable_needs() = reel.first.record;
   needs.set_place(first + 1);
   needs.clear_bare_shot();

@@ -19,6 +19,7 @@ struct JobWithShot {
 struct NewReel {
   pb::ReelRecord record;
   JobWithShot first;
+  pb::FrameSizes sizes;
   uint32_t samples = 0;  // This and the next are the first frame's.
   uint64_t pixels = 0;
 };

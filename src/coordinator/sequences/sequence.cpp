@@ -1,6 +1,7 @@
 #include "coordinator/sequences/sequence.h"
 
 #include "base/utf8.h"
+#include "coordinator/sequences/frame_sizes.h"
 
 namespace ferry {
 namespace {
@@ -55,13 +56,6 @@ const Job* Sequence::job_of(const Frame& frame) const {
   return job == context_.board.jobs().end() ? nullptr : &job->second;
 }
 
-// Whether it takes one of its artist's places. A job that cannot be traced takes none.
-bool Sequence::is_traced(const Frame& frame) const {
-  if (frame.job == 0) return frame.step == Step::kEnter && frame.busy_since;
-  const Job* job = job_of(frame);
-  return job == nullptr || (!job->is_ending() && job->obstacle().empty());
-}
-
 void Sequence::count_writes(Allowance& allowance) const {
   for (const auto& [place, frame] : in_hand_) {
     if (frame.step == Step::kWrite && frame.busy_since && allowance.writes > 0) --allowance.writes;
@@ -79,23 +73,25 @@ void Sequence::review(Allowance& allowance, std::span<const Sequence* const> ear
   drop_reels();
   if (is_ending()) return;
   const LeaderContext& leader = context_.leader;
-  if (count_finished() < intended_.sent()) hear_its_client();  // That may be waiting for room.
+  if (has_frames_to_finish()) hear_its_client();  // That may be waiting for room.
   if (!is_acknowledged() && leader.runtime.now() - last_heard_ >= leader.options.keep_unused)
     return end(pb::JobRecord::FAILED, "its client stopped before it had sent every frame");
   if (record().paused()) paced_since_.reset();
 
-  uint32_t traced = 0;
+  bool is_under_way = false;
   for (auto& [place, frame] : in_hand_) {
-    follow_job(frame);
-    traced += is_traced(frame) ? 1 : 0;
+    follow_job(frame, allowance);
+    is_under_way = is_under_way || is_traced(frame);
   }
-  allowance.jobs -= min(allowance.jobs, traced);
   // One more is made ready than can be traced, so that it starts as soon as another ends.
-  if (!record().paused()) take_frames(allowance.jobs + (traced > 0 ? 1 : 0), earlier);
+  const bool is_next = is_under_way || outranks_the_last(allowance);
+  if (!record().paused()) take_frames(allowance.jobs + (is_next ? 1 : 0), earlier);
   for (auto& [place, frame] : in_hand_) {
     if (is_ending()) return;
     const bool is_coming = frame.job == 0 && frame.step < Step::kEnter && frame.trouble.empty();
-    if (!frame.busy_since && leader.runtime.now() >= frame.next_try)
+    const bool has_room =
+        frame.step == Step::kEnter && context_.board.rooms().jobs_of(number()).empty();
+    if (!frame.busy_since && (has_room || leader.runtime.now() >= frame.next_try))
       take_step(place, frame, allowance);
     if (is_coming && !record().paused() && allowance.jobs > 0) --allowance.jobs;
   }
@@ -117,8 +113,9 @@ void Sequence::take_frames(uint32_t wanted, std::span<const Sequence* const> ear
   }
 }
 
-// An upgrade may start the job again under another number, and `ferry remove` may forget it.
-void Sequence::follow_job(Frame& frame) {
+// An upgrade may start the job again under another number, and `ferry remove` may forget it. A job
+// that was paused stays so until one of its artist's places is free.
+void Sequence::follow_job(Frame& frame, Allowance& allowance) {
   if (frame.job == 0 || frame.step == Step::kRecord) return;
   JobBoard& board = context_.board;
   const pb::JobRecord* job = board.record_of(frame.job);
@@ -131,11 +128,12 @@ void Sequence::follow_job(Frame& frame) {
     return;
   }
   const auto found = board.jobs().find(frame.job);
-  if (found == board.jobs().end()) return;
+  if (found == board.jobs().end() || found->second.is_ending()) return;
   const pb::JobRecord& now = found->second.intended();
-  if (now.paused() == intended_.paused() && now.priority() == intended_.priority()) return;
+  const bool pauses = intended_.paused() || (now.paused() && !take_a_place(allowance));
+  if (now.paused() == pauses && now.priority() == intended_.priority()) return;
   pb::JobChange change;
-  change.set_paused(intended_.paused());
+  change.set_paused(pauses);
   change.set_priority(intended_.priority());
   found->second.change(change);
 }
@@ -144,10 +142,7 @@ void Sequence::take_step(uint32_t place, Frame& frame, Allowance& allowance) {
   switch (frame.step) {
     case Step::kRead: return read(place);
     case Step::kLookFor: return look_for(place, frame);
-    case Step::kEnter:
-      if (intended_.paused() || allowance.jobs == 0) return;
-      --allowance.jobs;
-      return enter(place, frame);
+    case Step::kEnter: return try_to_enter(place, frame, allowance);
     case Step::kAwait:
     case Step::kWrite:
       await(place, frame);
@@ -184,11 +179,17 @@ void Sequence::read(uint32_t place) {
   const auto take = [this, place](Frame& frame, Result<JobWithShot> made) {
     if (!made.value) return fail(place, made.error, true);
     frame.order = std::move(*made.value);
+    // Release 0.3.0 recorded no sizes, so its sequences get their room here.
+    widen(*intended_.mutable_sizes()->mutable_largest(), size_of(frame.order.record));
     go_on(frame, Step::kLookFor);
   };
   const auto make = [this, place, take](Frame& frame, Result<Bytes> first_shot) {
-    if (!first_shot.value) return try_later(frame, "its shot cannot be read: " + first_shot.error);
     const pb::ReelRecord& found = *reel_with(place);
+    if (!first_shot.value) {
+      const BlobLoss loss = context_.board.shots().loss_of(found.needs());
+      if (loss.is_final) return fail(place, loss.why, false);
+      return try_later(frame, "its shot cannot be read: " + first_shot.error);
+    }
     pb::SceneRecord scene = context_.library.scenes().at(found.needs().scene()).record();
     context_.leader.runtime.offload(
         Runtime::Pool::kCompute,
@@ -199,15 +200,16 @@ void Sequence::read(uint32_t place) {
   context_.board.shots().read(reel->needs().shot(), resuming(place, make));
 }
 
+// etcd has the job's shot, so it matters little if no worker takes that now. The job then waits for
+// workers as any does, and counts in the backlog that starts them.
 void Sequence::enter(uint32_t place, const Frame& frame) {
   const BlobHold hold = context_.leader.holds.hold_shot(job_blobs(frame.order.record), true);
-  const auto add = resuming(place, [this, hold](Frame& same, const std::string& error) {
-    if (!error.empty()) return try_later(same, error);
+  const auto add = resuming(place, [this, hold](Frame& same, const std::string& /*error*/) {
     pb::JobRecord record = same.order.record;
     record.set_priority(intended_.priority());
     record.set_paused(intended_.paused());
     try {
-      same.job = context_.board.add(std::move(record), same.order.shot, same.order.packed);
+      same.job = context_.board.add_frame(std::move(record), same.order.shot, same.order.packed);
     } catch (const Error& refusal) {
       return try_later(same, refusal.what());
     }

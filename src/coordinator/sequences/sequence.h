@@ -15,8 +15,15 @@ class Sequence : public RecordedSequence {
  public:
   // What all the sequences of one artist may still take in this review.
   struct Allowance {
+    explicit Allowance(const JobLimits& limits) : extras(max(2U, limits.unfinished_jobs / 16)) {}
+
     // Enough for each frame to fill the last one's tail, and few enough to leave room for a draft.
     uint32_t jobs = 3;
+    // Places in the queue beyond the one that each sequence has. Frames that are paused, or cannot
+    // be traced, take these too.
+    uint32_t extras;
+    // The last in line of the sequences that have a frame which has hardly begun.
+    Sequence* last = nullptr;
     uint32_t writes = 2;
   };
 
@@ -36,7 +43,16 @@ class Sequence : public RecordedSequence {
   bool adopt(const pb::JobRecord& job);
   bool has_job(uint32_t job) const;
   void hear_its_client() { last_heard_ = context_.leader.runtime.now(); }
-  // Takes the writes that are under way out of the allowance. Call it before any review.
+  bool has_frames_to_finish() const { return count_finished() < intended_.sent(); }
+  // Widens its room for frames that were admitted.
+  void add_sizes(const pb::FrameSizes& sizes);
+  // Tells the job board what room it has, and what work.
+  void keep_room();
+  // How many of its frames have a job that is unfinished, or are about to.
+  uint32_t count_queued() const;
+  // These take what is under way out of the allowance. Call them for all of an artist's sequences,
+  // in the order of their submits, before any review.
+  void count_jobs(Allowance& allowance);
   void count_writes(Allowance& allowance) const;
   // `earlier` are the unfinished sequences that were submitted before this one.
   void review(Allowance& allowance, std::span<const Sequence* const> earlier);
@@ -63,7 +79,12 @@ class Sequence : public RecordedSequence {
   const Job* job_of(const Frame& frame) const;
   bool is_traced(const Frame& frame) const;
   void take_frames(uint32_t wanted, std::span<const Sequence* const> earlier);
-  void follow_job(Frame& frame);
+  bool has_hardly_begun(const Frame& frame) const;
+  bool outranks_the_last(const Allowance& allowance) const;
+  bool take_a_place(Allowance& allowance);
+  void give_up_a_place();
+  void follow_job(Frame& frame, Allowance& allowance);
+  void try_to_enter(uint32_t place, Frame& frame, Allowance& allowance);
   void take_step(uint32_t place, Frame& frame, Allowance& allowance);
   // Marks the frame as busy, and returns a callback that runs `then` if it is still in hand.
   template <typename Then>

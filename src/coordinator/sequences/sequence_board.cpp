@@ -1,44 +1,9 @@
 #include "coordinator/sequences/sequence_board.h"
 
-#include "base/frame_list.h"
+#include "base/sampling/sampler.h"
 
 namespace ferry {
 namespace {
-
-// For all reels. A new leader reads them before it answers.
-constexpr uint64_t kRoomForReels = 64 * kMegabyte;
-// For the frames of all the sequences that are kept, each of which has a digest of eight bytes.
-constexpr uint32_t kMostKeptFrames = 4'000'000;
-// A sequence may have so many reels even on a crowded farm, or it would leave the workers idle.
-constexpr size_t kLeastReelsAhead = 8;
-
-// What some reels keep on the farm. Whatever they share counts once.
-struct Holdings {
-  void add(const pb::ReelRecord& reel, SceneLibrary& library) {
-    const pb::JobRecord& needs = reel.needs();
-    record_bytes += reel.ByteSizeLong();
-    for (int i = static_cast<int>(needs.scene_images()); i < needs.images_size(); ++i) {
-      if (ids.insert(needs.images(i).id()).second) disk_bytes += needs.images(i).bytes();
-    }
-    if (!ids.insert(needs.scene()).second) return;
-    const pb::SceneRecord& scene = library.scenes().at(needs.scene()).record();
-    scenes.add(scene);
-    disk_bytes += scene.new_bytes();
-    largest_bytes = max(largest_bytes, scene.new_bytes());
-  }
-  bool has_all_of(const pb::ReelRecord& reel) const {
-    const pb::JobRecord& needs = reel.needs();
-    return ids.contains(needs.scene()) &&
-           std::all_of(needs.images().begin() + needs.scene_images(), needs.images().end(),
-                       [&](const pb::BlobRef& image) { return ids.contains(image.id()); });
-  }
-
-  std::set<std::string_view> ids;  // Of scenes and images.
-  SceneLoad scenes;
-  uint64_t record_bytes = 0;
-  uint64_t disk_bytes = 0;
-  uint64_t largest_bytes = 0;
-};
 
 uint32_t place_of_sequence(const Sequence* sequence) { return sequence->intended().place(); }
 
@@ -64,10 +29,10 @@ pb::SequenceRecord new_sequence_record(const pb::SubmitRequest& request) {
 
 }  // namespace
 
-SequenceBoard::SequenceBoard(LeaderContext& context, BlobDirectory& directory,
-                             SceneLibrary& library, JobBoard& board,
+SequenceBoard::SequenceBoard(LeaderContext& context, const Membership& membership,
+                             BlobDirectory& directory, SceneLibrary& library, JobBoard& board,
                              const Election::Entries& entries, Runtime::Task on_news)
-    : context_{context, directory, library, board, std::move(on_news)} {
+    : membership_(membership), context_{context, directory, library, board, std::move(on_news)} {
   board.is_a_sequence = [this](uint32_t number) { return sequences_.contains(number); };
   load(entries);
   for (auto& [number, sequence] : sequences_) {
@@ -76,7 +41,9 @@ SequenceBoard::SequenceBoard(LeaderContext& context, BlobDirectory& directory,
       board.keys().give(sequence.record().request_key(), number);
     context.numbers.note(number);
     context.farm.raise_next_job(sequence.record().place() + 1);
-    if (!sequence.is_at_rest()) restless_.push_back(&sequence);
+    if (sequence.is_at_rest()) continue;
+    restless_.push_back(&sequence);
+    sequence.keep_room();
   }
   std::ranges::sort(restless_, {}, place_of_sequence);
 }
@@ -132,11 +99,18 @@ void SequenceBoard::review() {
   forget_discarded_jobs();
   context_.spent_scenes.review();
   expire();
-  std::erase_if(restless_, [](const Sequence* sequence) { return sequence->is_at_rest(); });
+  std::erase_if(restless_, [&](const Sequence* sequence) {
+    if (sequence->is_at_rest()) context_.board.rooms().erase(sequence->number());
+    return sequence->is_at_rest();
+  });
   std::map<std::string_view, Sequence::Allowance> allowances;
   std::vector<const Sequence*> unfinished;
-  for (const Sequence* sequence : restless_) {
-    sequence->count_writes(allowances[sequence->intended().artist()]);
+  const Sequence::Allowance whole(context_.leader.options.limits);
+  for (Sequence* sequence : restless_) {
+    Sequence::Allowance& allowance =
+        allowances.try_emplace(sequence->intended().artist(), whole).first->second;
+    sequence->count_jobs(allowance);
+    sequence->count_writes(allowance);
     if (!sequence->has_ended()) unfinished.push_back(sequence);
   }
   std::vector<Sequence*> line = restless_;
@@ -146,6 +120,7 @@ void SequenceBoard::review() {
     const auto later =
         std::ranges::lower_bound(unfinished, place_of_sequence(sequence), {}, place_of_sequence);
     sequence->review(allowances.at(sequence->intended().artist()), {unfinished.begin(), later});
+    sequence->keep_room();
   }
 }
 
@@ -185,6 +160,7 @@ void SequenceBoard::expire() {
     return;
   const uint32_t number = oldest->number();
   std::erase(restless_, oldest);
+  context_.board.rooms().erase(number);
   context_.board.keys().take_back(oldest->record().request_key(), number);
   oldest->digests().erase_records(number, leader.history);
   sequences_.erase(number);
@@ -225,61 +201,6 @@ void SequenceBoard::note_repeat(const pb::SubmitRequest& request, const Sequence
     context_.spent_scenes.note_repeated(request.scene(), request.artist());
 }
 
-void SequenceBoard::check_room_for_a_sequence(const std::string& artist, size_t frames) const {
-  const JobLimits& limits = context_.leader.options.limits;
-  const auto check = [&](uint64_t more, uint32_t limit, const char* what, const auto& count) {
-    uint64_t all = 0;
-    uint64_t own = 0;
-    for (const auto& [number, sequence] : sequences_) {
-      all += count(sequence);
-      own += sequence.intended().artist() == artist ? count(sequence) : 0;
-    }
-    if (may_take(more, own, all, limit)) return;
-    throw NoRoom(fmt::format("the farm has {} {} of {}, and {} has {} of those", all, what, limit,
-                             artist, own));
-  };
-  const auto must_be_kept = [](const Sequence& one) {
-    return !one.has_ended() || one.kept_for() > Duration{};
-  };
-  check(1, limits.unfinished_jobs, "unfinished sequences",
-        [](const Sequence& one) { return !one.is_ending(); });
-  check(1, limits.jobs, "sequences that must be kept", must_be_kept);
-  check(frames, kMostKeptFrames, "frames of sequences that must be kept",
-        [&](const Sequence& one) { return must_be_kept(one) ? one.total() : 0; });
-}
-
-// Frames that only wait must leave room for other artists' pushes, whether or not the farm has
-// tokens. So an artist's sequences take more of anything only while they hold less than is free.
-void SequenceBoard::check_room_for(const pb::ReelRecord& reel, const Sequence* sequence) const {
-  const std::string& artist = reel.needs().artist();
-  Holdings all;
-  Holdings own;
-  for (const Sequence* other : restless_) {
-    for (const auto& [first, kept] : other->reels()) {
-      all.add(kept, context_.library);
-      if (other->intended().artist() == artist) own.add(kept, context_.library);
-    }
-  }
-  const auto refuse = [&](const std::string& held) {
-    throw NoRoom(
-        fmt::format("{}'s sequences keep {}, and the rest is kept for other artists", artist, held),
-        1s);
-  };
-  if (!may_take(reel.ByteSizeLong(), own.record_bytes, all.record_bytes, kRoomForReels))
-    refuse(format_size(own.record_bytes) + " of shots");
-  if (sequence == nullptr || sequence->reels().size() < kLeastReelsAhead || own.has_all_of(reel))
-    return;
-  const LeaderContext& leader = context_.leader;
-  const uint64_t memory = leader.options.library_memory;
-  if (!may_take(1, own.scenes.scenes, all.scenes.scenes, kMaxScenes) ||
-      own.scenes.memory >= memory - min(memory, leader.memory.scenes))
-    refuse(fmt::format("{} scenes", own.scenes.scenes));
-  // The largest scene is the set, which the frames share. With a store, the disks are only caches.
-  const uint64_t bytes = own.disk_bytes - own.largest_bytes;
-  if (!leader.store.exists() && bytes >= context_.board.room_for_scenes())
-    refuse(format_size(bytes) + " on the workers' disks");
-}
-
 Sequence& SequenceBoard::make(pb::SequenceRecord record, Election::Writes& writes) {
   LeaderContext& leader = context_.leader;
   const uint32_t number = leader.numbers.take(writes);
@@ -307,25 +228,10 @@ void SequenceBoard::cancel_what_it_replaces(const Sequence& sequence) {
   }
 }
 
-// What is kept only for the sake of a refinement gives way to its artist's new frames.
 void SequenceBoard::add(const pb::SubmitRequest& request, const NewReel& reel,
                         std::span<const uint64_t> digests) {
+  admit(request, reel);
   Sequence* sequence = twin_of(request);
-  if (sequence == nullptr) {
-    check_room_for_a_sequence(request.artist(),
-                              parse_frame_list(request.sequence().frames()).size());
-  }
-  try {
-    check_room_for(reel.record, sequence);
-    context_.board.record_shot(reel.record.needs(), reel.first.packed);
-  } catch (const NoRoom&) {
-    for (Sequence* other : restless_) {
-      if (other->intended().artist() == request.artist() &&
-          (other == sequence || other->has_ended()))
-        other->spend();
-    }
-    throw;
-  }
   Election::Writes writes;
   if (sequence == nullptr) {
     pb::SequenceRecord record = new_sequence_record(request);
@@ -341,12 +247,12 @@ void SequenceBoard::add(const pb::SubmitRequest& request, const NewReel& reel,
     cancel_what_it_replaces(*sequence);
   }
   sequence->add(reel.record);
+  sequence->add_sizes(reel.sizes);
   sequence->digests().record(sequence->number(), first_of(reel.record), digests, writes);
   sequence->save(std::move(writes));
 }
 
 uint32_t SequenceBoard::refine(const pb::SubmitRequest& request) {
-  if (const Sequence* twin = twin_of(request)) return twin->number();
   const Sequence& finished = sequences_.at(request.refines());
   const pb::SequenceRecord& old = finished.intended();
   if (finished.record().ending() != pb::JobRecord::DONE) {
@@ -367,7 +273,7 @@ uint32_t SequenceBoard::refine(const pb::SubmitRequest& request) {
             ? ". With --keep-scenes, an animated source can be refined"
             : "");
   }
-  check_room_for_a_sequence(request.artist(), finished.total());
+  const auto [sizes, in_the_way] = admit_refinement(request, finished);
   pb::SequenceRecord record = new_sequence_record(request);
   *record.mutable_order() = old.order();
   record.set_scene(old.scene());
@@ -382,7 +288,9 @@ uint32_t SequenceBoard::refine(const pb::SubmitRequest& request) {
     reel.mutable_needs()->set_artist(request.artist());
     sequence.add(std::move(reel));
   }
+  sequence.add_sizes(sizes);
   sequence.save(std::move(writes));
+  for (Sequence* other : in_the_way) other->spend();
   return sequence.number();
 }
 

@@ -5,15 +5,17 @@
 namespace ferry {
 
 // Holds every sequence that the farm remembers, admits their frames, and shares each artist's few
-// places among that artist's sequences. The frames are ordinary jobs, so the scheduler and the
-// limits on images treat a sequence as an artist who keeps three jobs in the queue.
+// places among that artist's sequences. A sequence is admitted as one job, whose room
+// it keeps (board/sequence_rooms.h). Its frames are ordinary jobs, so the scheduler treats it as an
+// artist who keeps three jobs in the queue.
 //
 // A sequence that has ended is kept as long as an image is, and then until half of the farm's
 // limit on jobs is taken by sequences.
 class SequenceBoard {
  public:
-  SequenceBoard(LeaderContext& context, BlobDirectory& directory, SceneLibrary& library,
-                JobBoard& board, const Election::Entries& entries, Runtime::Task on_news);
+  SequenceBoard(LeaderContext& context, const Membership& membership, BlobDirectory& directory,
+                SceneLibrary& library, JobBoard& board, const Election::Entries& entries,
+                Runtime::Task on_news);
 
   // Call it once the job board is loaded.
   void adopt_jobs();
@@ -28,22 +30,40 @@ class SequenceBoard {
   // Call it for a request that brings frames which its twin has. Its scene has served its purpose.
   void note_repeat(const pb::SubmitRequest& request, const Sequence& twin);
 
-  // Adds the reel to the request's sequence, which it makes if need be, and starts to write both
-  // to etcd. Throws NoRoom while the artist's frames take their share of the farm.
+  // Throws BadInput if one of the reel's frames could never be traced or written.
+  void check_size(const pb::SubmitRequest& request, const NewReel& reel);
+  // Throws NoRoom if the farm would refuse such a job now, or while the artist's frames take their
+  // share of it.
+  void check_room(const pb::SubmitRequest& request, const NewReel& reel);
+  // Makes both checks. Then it adds the reel to the request's sequence, which it makes if need be,
+  // and starts to write both to etcd.
   void add(const pb::SubmitRequest& request, const NewReel& reel,
            std::span<const uint64_t> digests);
-  // Makes a sequence that writes the files of a finished one again, with more samples.
+  // Makes a sequence that writes the files of a finished one again, with more samples. The request
+  // must have no twin.
   uint32_t refine(const pb::SubmitRequest& request);
 
  private:
+  // For the frames of all the sequences that are kept, each of which has a digest of eight bytes.
+  static constexpr uint32_t kMostKeptFrames = 4'000'000;
+
   void load(const Election::Entries& entries);
-  void check_room_for_a_sequence(const std::string& artist, size_t frames) const;
-  void check_room_for(const pb::ReelRecord& reel, const Sequence* sequence) const;
   Sequence& make(pb::SequenceRecord record, Election::Writes& writes);
   void cancel_what_it_replaces(const Sequence& sequence);
   void forget_discarded_jobs();
   void expire();
 
+  // These are in sequence_admission.cpp, as are the two checks above.
+  void check_denoising(const pb::SequenceOrder& order, const pb::FrameSizes::Size& size) const;
+  void check_room_for_a_record(const std::string& artist, size_t frames) const;
+  void free_finished_frames(Sequence& sequence);
+  std::vector<Sequence*> those_in_the_way(const std::string& artist, uint64_t etcd_bytes,
+                                          const pb::ReelRecord* reel);
+  void admit(const pb::SubmitRequest& request, const NewReel& reel);
+  std::pair<pb::FrameSizes, std::vector<Sequence*>> admit_refinement(
+      const pb::SubmitRequest& request, const Sequence& finished);
+
+  const Membership& membership_;
   SequenceContext context_;
   std::map<uint32_t, Sequence> sequences_;
   std::vector<Sequence*> restless_;  // Those that are reviewed, in the order of their submits.

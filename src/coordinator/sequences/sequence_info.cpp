@@ -6,6 +6,8 @@
 namespace ferry {
 namespace {
 
+constexpr const char* kNoPlace = "it waits for one of its artist's three places";
+
 void add_to_strip(const pb::FrameRun& frame, pb::SequenceInfo& info) {
   if (!info.strip().empty()) {
     pb::FrameRun& run = *info.mutable_strip()->rbegin();
@@ -69,12 +71,16 @@ void Sequence::describe_state(pb::JobInfo& info) const {
       return say(job.state(), of_it(job.reason()));
     }
     is_running = is_running || job.state() == pb::JobInfo::RUNNING || frame.step >= Step::kWrite;
-    const std::string& why = frame.trouble.empty() ? job.reason() : frame.trouble;
+    std::string why = frame.trouble.empty() ? job.reason() : frame.trouble;
+    if (job.paused_by_request()) why = kNoPlace;
     if (wait.empty() && !why.empty()) wait = of_it(why);
   }
   if (is_running) return say(pb::JobInfo::RUNNING, record().failure());
   if (wait.empty()) wait = holdup_;
-  if (wait.empty() && in_hand_.empty()) wait = "it waits for one of its artist's three places";
+  const auto is_ready = [](const auto& entry) {
+    return entry.second.step == Step::kEnter && !entry.second.busy_since;
+  };
+  if (wait.empty() && std::ranges::all_of(in_hand_, is_ready)) wait = kNoPlace;
   const bool is_between_frames = !in_hand_.empty() || begun_ == record().sent();
   if (count_finished() > 0 && is_between_frames) return say(pb::JobInfo::RUNNING, wait);
   say(pb::JobInfo::QUEUED, wait.empty() ? "its first frames are being made ready" : wait);

@@ -29,10 +29,10 @@ TEST(ShotStore, CountsASharedImageOnceAndTheScenesNotAtAll) {
   EXPECT_EQ(farm.shots.bytes_wanted_by(second), 20);
   farm.shots.add(second);
   EXPECT_EQ(farm.shots.bytes(), 330);
-  EXPECT_EQ(farm.shots.bytes_charged_to(first), 10);
-  EXPECT_EQ(farm.shots.bytes_charged_to(second), 320);
+  EXPECT_EQ(farm.shots.bytes_charged_to(first.number()), 10);
+  EXPECT_EQ(farm.shots.bytes_charged_to(second.number()), 320);
   farm.shots.remove(second);
-  EXPECT_EQ(farm.shots.bytes_charged_to(first), 310);
+  EXPECT_EQ(farm.shots.bytes_charged_to(first.number()), 310);
   farm.shots.remove(first);
   EXPECT_EQ(farm.shots.bytes(), 0);
 }

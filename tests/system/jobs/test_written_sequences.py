@@ -169,10 +169,7 @@ class Refusals(SequenceTest):
         self.give_coordinators("--image-space", "20MB")
         shot = self.write("grows.json", json.dumps({"resolution": {"keys": {"1": [16, 16], "2": [4000, 4000]}}}))
         order = (self.still, "--time", 0, "--shot", shot, "--spp", 1, "--frames", "1-2", "--write", PATTERN)
-        result = self.ferry("submit", *order, "--detach", expect=None)
-        with self.known_bug("later-frame-that-cannot-fit-waits-for-ever", saying="0 != 2"):
-            self.assertEqual(result.returncode, 2)
-        self.await_status(int(result.stdout), lambda s: "the farm keeps 20.0 MB at most" in s["reason"], "the reason")
+        self.assertIn("the farm keeps 20.0 MB at most", self.ferry("submit", *order, "--detach", expect=2).stderr)
 
     def test_a_bad_pattern_or_path_exits_2_and_nothing_is_traced_or_written(self):
         self.start_farm(2)

@@ -1,6 +1,7 @@
 """Render layers are defined once: as a stage's passes, as shots that lie over one another, and by patterns."""
 
 import json
+import signal
 import sys
 
 import numpy
@@ -265,6 +266,22 @@ class OnAFarm(SequenceTest, PassTest):
         for name in LAYERS:
             self.assert_delivered(stage, *shot, "--pass", name, frames="1-6", pattern=f"{name}/f.####.exr")
         self.assertEqual(self.deliver(stage, *shot, "--pass", "fx", frames="1-6", pattern="<pass>/f.####.exr")["unchanged"], 6)
+
+    def test_a_bad_path_of_any_pass_stops_all_and_a_cancel_stops_only_its_own(self):
+        self.start_writing_farm(2)
+        order = ("submit", self.write_walk(), *FILM, *options_for("fx", "set"), "--frames", "1-6", "--write", "<pass>/f.#.exr", "--detach")
+        (self.outputs / "set").symlink_to(self.folder)
+        self.assertIn("is a link", self.ferry(*order, expect=2).stderr)
+        self.assertEqual(self.job_numbers(), [])
+        (self.outputs / "set").unlink()
+
+        client = self.start(*order)
+        first = wait_until(self.job_numbers, "the first pass")[0]
+        client.send_signal(signal.SIGSTOP)
+        self.ferry("cancel", first)
+        client.send_signal(signal.SIGCONT)
+        client.communicate()
+        self.ferry("wait", self.job_numbers()[1])
 
     def test_jobs_python_and_a_held_scene_give_the_images_of_render(self):
         self.start_writing_farm(2)
