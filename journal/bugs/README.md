@@ -9,6 +9,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
+- [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
@@ -714,7 +715,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
-- [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [A count fell after etcd had gone back to before a worker joined](count-falls-for-a-forgotten-worker.md)
 - [A cramped farm left a few regions on one copy](cramped-farm-leaves-regions-on-one-copy.md)
 - [A worker in a crash loop made frames ten times slower](crash-loop-slows-frames.md)

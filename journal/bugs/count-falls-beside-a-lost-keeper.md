@@ -1,6 +1,6 @@
 # A count fell if a keeper was lost as etcd went back in time
 
-**Status:** fixed. **Kind:** broken promise. **Reproductions:** `ferry_simulator --faults rewind-and-loss`, with `--seed 121001098` or `--seed 121001119`.
+**Status:** open. **Kind:** broken promise. **Reproductions:** `ferry_simulator --faults rewind-and-loss`, with `--seed 121001098` or `--seed 121001119`.
 
 **How it showed.** A tile that had shown one sample showed none, although its other keeper was up and had the state.
 
@@ -15,13 +15,15 @@ The fault `rewind-and-loss` loses one worker at most. It failed 6 of 350 seeds, 
 **Fix.** A new leader notes each tile's best state that two workers share, or its best of all if they share none. It answers once those have been recorded or lost, or after 5 s. Every new leader does so, since
 an etcd that has forgotten only counts leaves no sign. To wait for ever would stop a farm with a sound etcd.
 
-That left a count to fall if no other worker could take a copy in those 5 s (K4 in the list of known bugs at 0452dc73). Now, after 3 s, a leader that misses any worker records those states with their one copy,
+That left a count to fall if no other worker could take a copy in those 5 s (K4 in the list of known bugs at 0452dc73). Now, after 3 s, a leader that knows that etcd has gone back records those states with their one copy,
 and answers once that has committed. A recorded count with one copy is what the loss of a keeper leaves anyway, and it is repaired in the same way.
+**What stays open** is an etcd that has forgotten nothing but counts: its snapshot was taken in mid-frame, and nobody submitted, changed or ended a job afterwards. That leaves no sign.
+The first version of the fix needed no sign, and passed that case too. But with a sound etcd it showed counts that only one disk had ever had, which breaks the promise next to this one.
+A serial for each write of counts would be a sign, but every worker would then sync its mark once a second during every frame. That was not built.
 Two other ways lost. To refuse that job's status until it has copies would hide the farm from its operator just when disks are full. To show the count without recording it would leave previews behind their counts.
 
-**Test.** `simulator.ForgottenCounts` and `simulator.Simulation.NoCountFallsIfAWorkerIsLostAsEtcdGoesBackInTime`, which were seen to fail without the fix.
+**Test.** `simulator.ForgottenCounts` and `simulator.Simulation.NoCountFallsIfAWorkerIsLostAsEtcdGoesBackInTime`, which were seen to fail without the fix. `ForgottenCounts.NorIfNoWorkerCanTakeItsPlaceAndNothingElseIsForgotten` is marked as expected to fail.
 
 **Cost.** After an election in mid-frame, clients wait until the counts are recorded. If a keeper has gone too they wait for its tiles to be copied, for 5 s at most. The workers trace meanwhile.
-With a sound etcd, a count that had never been shown may be recorded with one copy, if a worker is missing at an election and no copy is made in 3 s. If that disk is lost too, the tile is traced again.
 
 **Attempts to break it.** An independent tester killed the leader and a worker together 10 times, on real farms of three and four workers with a paused job and six more. No job's progress fell, and the farm answered in 1.7 to 2.1 s, against 1.5 to 1.9 s before the fix. etcd was not taken back in time.

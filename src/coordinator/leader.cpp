@@ -403,10 +403,10 @@ void Leader::review_jobs() {
   if (may_take_orders()) sequences_.review();
 }
 
-// While every worker can write, none is missing that had the second copy of a state that was shown.
+// Only if etcd has gone back in time can a count have been shown that is not recorded.
 void Leader::review_arrears() {
   const bool is_late = context_.runtime.now() >= arrears_due_ - kTimeToRecordLoneArrears &&
-                       membership_.writable().size() < membership_.known().size();
+                       context_.farm.has_forgotten_scenes();
   bool has_any = false;
   for (const auto& [number, job] : board_.open_jobs()) {
     if (!job->has_arrears()) continue;

@@ -3,6 +3,7 @@
 #include "protocol/memory_budget.h"
 #include "simulator/calm_farm.h"
 #include "store/byte_stream.h"
+#include "support/known_bug.h"
 #include "worker/trace/bundle_tracer.h"
 
 namespace ferry::simulator {
@@ -127,31 +128,39 @@ class ForgottenCounts : public Stalls {
     ASSERT_EQ(job_.state(), pb::JobInfo::RUNNING);
   }
 
-  void expect_none_to_fall(const std::function<void()>& meanwhile) {
+  // Returns the job before and after, if any of its counts fell.
+  std::string fall_if_a_keeper_is_lost(bool are_disks_full) {
     pb::ApiRequest request;
     request.mutable_job()->set_job(job_.job());
     const pb::JobInfo before = ask(request).job();
     farm_.etcd.go_back_to(backup_);
-    meanwhile();
+    farm_.lose(worker(0));
+    for (size_t index = 0; index < 3; ++index) worker(index).disk.set_full(are_disks_full);
     const pb::JobInfo after = ask(request).job();
-    EXPECT_TRUE(std::ranges::equal(before.counts(), after.counts(), std::less_equal()))
-        << before.ShortDebugString() << " and then " << after.ShortDebugString();
+    if (std::ranges::equal(before.counts(), after.counts(), std::less_equal())) return {};
+    return before.ShortDebugString() + " and then " + after.ShortDebugString();
   }
 
   std::map<std::string, std::string> backup_;
 };
 
 TEST_F(ForgottenCounts, DoNotFallIfAKeeperIsLost) {
-  expect_none_to_fall([&] { farm_.lose(worker(0)); });
+  EXPECT_EQ(fall_if_a_keeper_is_lost(false), "");
 }
 
-TEST_F(ForgottenCounts, NorIfNoOtherWorkerCanTakeItsPlace) {
-  expect_none_to_fall([&] {
-    farm_.lose(worker(0));
-    for (size_t index = 0; index < 3; ++index) worker(index).disk.set_full(true);
-  });
+TEST_F(ForgottenCounts, NorIfNoWorkerCanTakeItsPlaceAndAChangeIsForgottenToo) {
+  pb::ApiRequest request;
+  request.mutable_change()->set_job(job_.job());
+  request.mutable_change()->set_priority(job_.priority() + 1);
+  ask(request);
+  EXPECT_EQ(fall_if_a_keeper_is_lost(true), "");
   for (size_t index = 0; index < 3; ++index) worker(index).disk.set_full(false);
   EXPECT_TRUE(finishes(artists_.back(), 5min));
+}
+
+TEST_F(ForgottenCounts, NorIfNoWorkerCanTakeItsPlaceAndNothingElseIsForgotten) {
+  const std::string fall = fall_if_a_keeper_is_lost(true);
+  testing::known_bug("count-falls-beside-a-lost-keeper", fall.empty(), fall);
 }
 
 // Three of the four workers keep the copies of the farm's records.
