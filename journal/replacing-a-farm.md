@@ -29,5 +29,6 @@ A claim whose put failed may still land, even after its deletion. So it is withd
 A farm whose leader cannot list the store still acknowledges submits, cancellations and removals. Take two histories. In one the store is down for all. In the other only this farm is cut off, and an operator restores
 its backup elsewhere without stopping it. The farm sees the same in both, and in the first it has promised to go on. The new farm, for its part, cannot tell a farm that is cut off from one that has burnt down, and must restore the latter.
 Such orders change only the old farm's own etcd. It holds no new scene, calls no job `done`, deletes nothing, and refuses the first order after its link returns.
+This argument covers only a farm that has never seen the claim. One that has [remembers it](bugs/replaced-farm-forgets-that-it-was-replaced.md).
 
 If the new machines are lost between their claim and its withdrawal, the old farm stays replaced. Its refusal names the claim, which an operator can delete.

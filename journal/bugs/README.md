@@ -110,6 +110,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)
 - [`remove NAME --images` took the image of a file of that name](remove-takes-a-files-image.md)
 - [A farm that has been replaced acknowledges pushes and images, which the new one collects](replaced-farm-acknowledges-work.md)
+- [A replaced farm took orders again after an election](replaced-farm-forgets-that-it-was-replaced.md)
 - [A replaced farm deletes the new farm's backups](replaced-farm-removes-backups.md)
 - [An election or a restarting worker held up every handover and repair of images](reports-hold-up-handovers.md)
 - [Workers with notice did not wait for a last one that was restarted by SIGTERM](restart-by-sigterm-loses-regions.md)

@@ -78,7 +78,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
                {runtime, election, entries},
                JobNumbers(runtime, entries),
                open_catalog(runtime, context_.farm, store),
-               {runtime, context_.store, entries},
+               {runtime, context_.store, election, entries},
                {runtime, election, entries}},
       membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
       recall_(context_, membership_, entries, std::move(on_gathered)),

@@ -74,6 +74,18 @@ TEST_F(Restore, AReplacedFarmTakesNoOrderOnceItsLinkIsBack) {
   EXPECT_EQ(objects_with("/pins/"), 1);
 }
 
+TEST_F(Restore, AFarmThatKnowsItIsReplacedStillDoesAfterAnElectionWithoutItsStore) {
+  old_.stop(kCoordinator);
+  ASSERT_EQ(new_.restore(), "");
+  old_.start(kCoordinator);
+  ASSERT_THAT(old_.tidy(), HasSubstr("has been restored"));
+  old_.run_for(1s);
+  old_.stop(kCoordinator);
+  cut_off_the_old_coordinators();
+  old_.start(kCoordinator);
+  EXPECT_THAT(old_.tidy(), HasSubstr("has been restored"));
+}
+
 TEST_F(Restore, AReplacedFarmWhoseWorkersAloneReachTheStoreCallsNothingStored) {
   cut_off_the_old_coordinators();
   ASSERT_EQ(new_.restore(), "");

@@ -37,7 +37,7 @@ struct LeaderContext {
   History history{runtime, election};
   JobNumbers numbers{runtime};
   StoreCatalog store{runtime};
-  StoreClaim claim{runtime, store};
+  StoreClaim claim{runtime, store, election};
   FarmClock clock{runtime, election};
   // Whether a worker may yet bring back records that etcd has forgotten. Meanwhile nothing is
   // deleted for want of a record. Recall decides it.

@@ -31,6 +31,7 @@ constexpr RecordKind kKinds[] = {
     {.prefix = "discarded-backups"},
     {.prefix = "arriving"},
     {.prefix = "inheriting"},
+    {.prefix = "replaced-by"},
     {.prefix = "strays/"},
     // What is about the new farm's coordinators, and what the Restorer writes last.
     {.prefix = "stores/", .is_kept = true},

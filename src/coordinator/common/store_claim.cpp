@@ -45,10 +45,17 @@ void list_claims(ObjectStore& store, const StoreKeys& keys, const ObjectStore::D
   });
 }
 
-StoreClaim::StoreClaim(Runtime& runtime, const StoreCatalog& store,
+StoreClaim::StoreClaim(Runtime& runtime, const StoreCatalog& store, Election& election,
                        const Election::Entries& entries)
-    : runtime_(runtime), store_(store) {
+    : runtime_(runtime), store_(store), election_(election) {
   if (entries.contains(kKey)) key_ = entries.at(kKey);
+  if (entries.contains(kRivalKey)) rival_ = entries.at(kRivalKey);
+}
+
+void StoreClaim::set_rival(const std::string& rival) {
+  if (rival == rival_) return;
+  rival_ = rival;
+  election_.write({{kRivalKey, is_lost() ? std::optional(rival) : std::nullopt}}, [] {});
 }
 
 std::string StoreClaim::describe_loss() const {
@@ -78,7 +85,7 @@ void StoreClaim::list() {
     if (claims.ok() && began >= last_answered_) {
       first_unanswered_.reset();
       last_answered_ = began;
-      rival_ = rival;
+      set_rival(rival);
       // The farm may have moved to a location that the one which it replaced still takes for its
       // own.
       if (rival.empty() && StoreKeys::is_a_claim(key_) &&

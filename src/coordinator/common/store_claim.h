@@ -21,8 +21,11 @@ class StoreClaim {
   static constexpr const char* kKey = "restored";
   // It is there from a restore until Inheritance has recorded the disowned copies.
   static constexpr const char* kInheritingKey = "inheriting";
+  // Its value is the `rival`, so that a later leader that cannot list the store knows of it too.
+  static constexpr const char* kRivalKey = "replaced-by";
 
-  StoreClaim(Runtime& runtime, const StoreCatalog& store, const Election::Entries& entries = {});
+  StoreClaim(Runtime& runtime, const StoreCatalog& store, Election& election,
+             const Election::Entries& entries = {});
 
   const std::string& key() const { return key_; }
   // Whether the last listing showed a later claim, or that the farm's own is withdrawn.
@@ -45,10 +48,12 @@ class StoreClaim {
 
  private:
   void list();
+  void set_rival(const std::string& rival);
   void if_held(const ObjectStore::Done& fail, const Runtime::Task& act);
 
   Runtime& runtime_;
   const StoreCatalog& store_;
+  Election& election_;
   std::string key_;
   std::string rival_;
   std::vector<std::function<void(bool)>> waiting_;  // For the next listing.
