@@ -10,7 +10,7 @@
 set -euo pipefail
 
 build=$1
-dist=$2
+dist=$(realpath --canonicalize-missing --no-symlinks "$2")
 draft=$(mktemp --directory "$dist.XXXXXX")
 trap 'rm -rf "$draft"' EXIT
 chmod 755 "$draft"

@@ -712,6 +712,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
+- [`bundle.sh` deleted the old bundle and the new one if the folder's name ended in a slash](bundle-deletes-its-own-draft.md)
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
@@ -897,6 +898,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Scenes' skies filled a small disk](skies-fill-a-small-disk.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
 - [A slow store let a replaced farm take an order](slow-store-lets-a-replaced-farm-take-an-order.md)
+- [A Slurm job ended if one of its first tasks was lost at the start](slurm-job-ends-if-a-task-is-lost-at-its-start.md)
 - [One small disk made a full farm refuse a push for good](small-disk-makes-a-full-farm-exit-2.md)
 - [Two sound volumes were refused](sound-fields-refused.md)
 - [A shot with 24.0, and a pbrt file with old Mac line ends, were refused](sound-text-refused.md)

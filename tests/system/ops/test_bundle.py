@@ -10,7 +10,7 @@ class Bundle(FerryTest):
         """Made in one place and moved to another."""
         if not (FERRY.parent / "launcher").exists():
             self.skipTest("the launcher is not built")
-        subprocess.run([ROOT / "tools/bundle.sh", FERRY.parent, self.folder / "dist"], check=True)
+        subprocess.run([ROOT / "tools/bundle.sh", FERRY.parent, f"{self.folder}/dist/"], check=True)
         (self.folder / place).parent.mkdir(exist_ok=True)
         return (self.folder / "dist").rename(self.folder / place)
 

@@ -179,6 +179,22 @@ class Deployment(FerryTest):
         self.assertIn("--advertise 192.0.2.2 --etcd https://192.0.2.1:", logs["coordinator-1"])
         self.assertIn("--name n2 --advertise 192.0.2.2 --domain n2 --coordinators 192.0.2.2:", logs["worker-n2"])
 
+    def test_a_slurm_job_runs_its_command_on_a_farm_that_has_lost_a_task_unless_no_worker_is_up(self):
+        self.write("bin/scontrol", "#!/bin/sh\necho node\n").chmod(0o755)
+        self.write("bin/srun", "#!/bin/sh\n").chmod(0o755)
+        unwell = """#!/bin/sh
+            case $1 in
+              secrets) mkdir "$2" && touch "$2/farm.json" ;;
+              status) echo "Workers: 1 of 1; \\"up\\": $UP" ;;
+              doctor) exit 1 ;;
+            esac"""
+        self.write("bin/ferry", unwell).chmod(0o755)
+        here = {"PATH": f"{self.folder}/bin:{os.environ['PATH']}", "SLURM_JOB_USER": "ann"}
+        for is_up, code in ("false", 1), ("true", 0):
+            job = (ROOT / "deploy/slurm-farm.sh", "farm", "touch", "ran")
+            self.ferry(*job, program="bash", env=SLURM | here | {"UP": is_up}, expect=code)
+            self.assertEqual((self.folder / "ran").exists(), code == 0)
+
     def test_the_slurm_script_leaves_a_local_farms_folder_alone(self):
         self.write("bin/scontrol", "#!/bin/sh\necho node\n").chmod(0o755)
         self.write("farm/farm.json", "{}")
