@@ -9,6 +9,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
+- [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
@@ -109,6 +110,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)
 - [`remove NAME --images` took the image of a file of that name](remove-takes-a-files-image.md)
 - [A farm that has been replaced acknowledges pushes and images, which the new one collects](replaced-farm-acknowledges-work.md)
+- [A replaced farm took orders again after an election](replaced-farm-forgets-that-it-was-replaced.md)
 - [A replaced farm deletes the new farm's backups](replaced-farm-removes-backups.md)
 - [An election or a restarting worker held up every handover and repair of images](reports-hold-up-handovers.md)
 - [Workers with notice did not wait for a last one that was restarted by SIGTERM](restart-by-sigterm-loses-regions.md)
@@ -710,11 +712,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
+- [`bundle.sh` deleted the old bundle and the new one if the folder's name ended in a slash](bundle-deletes-its-own-draft.md)
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
-- [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [A count fell after etcd had gone back to before a worker joined](count-falls-for-a-forgotten-worker.md)
 - [A cramped farm left a few regions on one copy](cramped-farm-leaves-regions-on-one-copy.md)
 - [A worker in a crash loop made frames ten times slower](crash-loop-slows-frames.md)
@@ -896,6 +898,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Scenes' skies filled a small disk](skies-fill-a-small-disk.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
 - [A slow store let a replaced farm take an order](slow-store-lets-a-replaced-farm-take-an-order.md)
+- [A Slurm job ended if one of its first tasks was lost at the start](slurm-job-ends-if-a-task-is-lost-at-its-start.md)
 - [One small disk made a full farm refuse a push for good](small-disk-makes-a-full-farm-exit-2.md)
 - [Two sound volumes were refused](sound-fields-refused.md)
 - [A shot with 24.0, and a pbrt file with old Mac line ends, were refused](sound-text-refused.md)
