@@ -14,6 +14,6 @@ The leader also logged "worker X is drained" five times a second for a worker wi
 
 **Test.** The four tests `simulator.NoticeWithAStore.TheLastWorkersWait…` and `…StoreWhatTheyCan…`, which were seen to fail without the fix.
 
-**Cost.** Stopping a whole farm takes 3 s if its store is down. A last worker waits out its notice if it has something that a full store cannot take. If the store stays down for longer than those 3 s, the workers still go.
+**Cost.** Stopping a whole farm takes 3 s if its store is down. A last worker waits out its notice if it has something that a full store cannot take. If the store stays down for longer than those 3 s, the workers still went, which [has since been fixed](last-workers-leave-during-an-outage.md).
 
 **Attempts to break it.** An independent tester deleted every object of a folder store, and sent SIGTERM to three real workers: after an outage of 12 s, just after both coordinators had restarted, while the store came and went every 0.7 s, as each worker had just started, and beside a frozen newcomer. All 297 objects were back each time.

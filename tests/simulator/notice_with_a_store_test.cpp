@@ -164,10 +164,28 @@ TEST_F(NoticeWithAStore, AFarmScalesToZeroPromptlyInMidFrame) {
   EXPECT_TRUE(reclaim(4, 3s));
 }
 
-TEST_F(NoticeWithAStore, AFarmScalesToZeroThoughItsStoreHangs) {
+TEST_F(NoticeWithAStore, TheLastWorkersUseAllTheirNoticeWhileTheStoreHangs) {
   bucket_.hangs = true;
-  EXPECT_TRUE(reclaim(4, 8s));
+  EXPECT_FALSE(reclaim(4));
 }
+
+// The parameter says for how long the outage has lasted when they are given notice.
+class NoticeDuringAnOutage : public NoticeWithAStore,
+                             public testing::WithParamInterface<Duration> {};
+
+TEST_P(NoticeDuringAnOutage, TheLastWorkersPutBackWhatTheStoreComesBackWithout) {
+  for (const auto role : {Machine::Role::kCoordinator, Machine::Role::kWorker}) {
+    for (const Machine* machine : farm_.remaining(role)) bucket_.cut_off.insert(machine->name);
+  }
+  run_for(GetParam());
+  lose("blobs");
+  lose("images");
+  timeline_.after(12s, [this] { bucket_.cut_off.clear(); });
+  reclaim(4);
+  expect_nothing_lost();
+}
+
+INSTANTIATE_TEST_SUITE_P(OutagesOfAnyAge, NoticeDuringAnOutage, testing::Values(0s, 3s, 15s, 2min));
 
 }  // namespace
 }  // namespace ferry::simulator

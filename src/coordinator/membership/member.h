@@ -64,7 +64,6 @@ struct Member {
   // The StoreCatalog::Look at which it began to leave. It leaves to the store only what has been
   // seen there since.
   uint64_t departure = 0;
-  Instant departed_at;
 
   std::optional<pb::Peer> listing;  // Its entry in the list of live workers.
   uint64_t listing_revision = 0;    // When that entry last changed.

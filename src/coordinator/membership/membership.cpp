@@ -28,15 +28,6 @@ pb::Response Membership::take_roll(const pb::TakeRoll& roll) {
 void Membership::begin_departure(Member& member) {
   member.needed_for.reset();
   member.departure = context_.store.begin_look();
-  member.departed_at = context_.runtime.now();
-}
-
-// A store that is in trouble is the likeliest to have lost something, so a released worker gives up
-// only on one that cannot be listed. Nor does it do so at once: the store may be back unnoticed,
-// and the worker may be about to be up.
-bool Membership::awaits_the_store(const Member& member) const {
-  return has_a_store() && ((member.is_up() && !context_.store.link().cannot_list()) ||
-                           last_review_ - member.departed_at < kLeastSilence);
 }
 
 std::vector<WorkerNumber> Membership::departing() const {
@@ -118,9 +109,11 @@ bool Membership::judge_all() {
     const auto before = std::pair(listed == Standing::kLeaving, member.is_released);
     listed = member.standing;
     if (detector_.seems_to_run(member)) member.is_released = member.has_notice && !farm.has_an_heir;
-    if (std::pair(listed == Standing::kLeaving, member.is_released) != before)
+    // A store may come back from an outage without what was seen in it before.
+    if (std::pair(listed == Standing::kLeaving, member.is_released) != before ||
+        (member.is_released && context_.store.link().cannot_list()))
       begin_departure(member);
-    if (member.is_released && !awaits_the_store(member)) member.needed_for = "";
+    if (member.is_released && !has_a_store()) member.needed_for = "";
   }
   return has_changed;
 }
