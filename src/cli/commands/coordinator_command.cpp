@@ -4,6 +4,7 @@
 #include "cli/commands/commands.h"
 #include "cli/ops/etcd/member_watch.h"
 #include "cli/ops/log_rotation.h"
+#include "cli/ops/private_folders.h"
 #include "cli/options/coordinator_access.h"
 #include "cli/options/node_options.h"
 #include "cli/options/options.h"
@@ -162,6 +163,8 @@ void run_coordinator(const CoordinatorCommand& command) {
     leads = at == transport.address();
     gateway.set_leader(at);
   };
+  const auto open_store =
+      std::bind_front(open_store_of_a_node, std::ref(runtime), node.secrets.has_value());
   CoordinatorOptions options{.name = node.name,
                              .url = url,
                              .kernel = kernel,
@@ -173,7 +176,7 @@ void run_coordinator(const CoordinatorCommand& command) {
                              .on_leader = on_leader,
                              .copies = command.copies,
                              .store = command.store,
-                             .open_store = std::bind_front(open_object_store, std::ref(runtime))};
+                             .open_store = open_store};
   if (security)
     options.pool_revocations = std::bind_front(&TokenCache::pool_revocations, security->tokens);
   const auto writer =

@@ -8,6 +8,7 @@
 #include "base/system/resources.h"
 #include "base/system/settled_bytes.h"
 #include "cli/commands/commands.h"
+#include "cli/ops/private_folders.h"
 #include "cli/ops/restart.h"
 #include "cli/ops/signals.h"
 #include "cli/options/node_options.h"
@@ -19,7 +20,6 @@
 #include "protocol/memory_budget.h"
 #include "protocol/probe/kernel_probe.h"
 #include "store/local_disk.h"
-#include "store/objects/open_store.h"
 #include "worker/worker.h"
 
 namespace ferry {
@@ -132,7 +132,8 @@ void run_worker(const WorkerCommand& command) {
       restart_this_process();
     });
   };
-  options.open_store = std::bind_front(open_object_store, std::ref(runtime));
+  options.open_store =
+      std::bind_front(open_store_of_a_node, std::ref(runtime), node.secrets.has_value());
   if (Denoiser::is_installed()) options.denoise = denoise_in_a_process;
   Worker worker(std::move(options), runtime, transport, disk);
   run_until_stopped(runtime,

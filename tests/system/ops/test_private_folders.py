@@ -79,6 +79,21 @@ class PrivateFolders(GatedTest):
         self.farm.up("--store", copy)
         self.assert_closed(self.store, copy)
 
+    def test_a_node_of_either_role_that_is_started_by_hand_closes_it_too(self):
+        self.write("store/others/notes.txt", "These are not the farm's.")
+        self.start_farm(1, secure=True, store=self.store)
+        self.use_the_farm()
+        for role in ("worker", "coordinator"):
+            nodes = self.farm.processes(role)
+            for node in nodes:
+                self.farm.kill(node)
+            for folder in self.store.iterdir():
+                folder.chmod(0o755)
+            for node in nodes:
+                self.farm.restart(node)
+            wait_until(lambda: all(folder.name == "others" or folder.stat().st_mode & 0o77 == 0 for folder in self.store.iterdir()), f"a {role} to close it")
+        self.assert_closed(self.store, but=["others/notes.txt"])
+
     def test_a_farm_that_is_not_secure_follows_the_umask(self):
         self.start_farm(1, store=self.store)
         self.push_triangle()

@@ -15,9 +15,9 @@
 #include "cli/ops/local_farm/etcd_members.h"
 #include "cli/ops/local_farm/farm_plan.h"
 #include "cli/ops/local_farm/memory_cgroup.h"
-#include "cli/ops/local_farm/private_folders.h"
 #include "cli/ops/local_farm/processes.h"
 #include "cli/ops/local_farm/readiness.h"
+#include "cli/ops/private_folders.h"
 #include "cli/ops/signals.h"
 
 namespace ferry {

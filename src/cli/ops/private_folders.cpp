@@ -1,4 +1,4 @@
-#include "cli/ops/local_farm/private_folders.h"
+#include "cli/ops/private_folders.h"
 
 #include <sys/stat.h>
 #include <unistd.h>
@@ -6,6 +6,7 @@
 #include <cstring>
 
 #include "base/error.h"
+#include "base/system/detached_thread.h"
 #include "protocol/stored/store_keys.h"
 
 namespace ferry {
@@ -33,6 +34,21 @@ void close_store(const std::string& location) {
         exists(store / StoreKeys::around(name + "/").marker(), absent))
       close_folder(child.path());
   }
+}
+
+// A share that hangs must not hold up the node's loop.
+std::unique_ptr<ObjectStore> open_store_of_a_node(AsioRuntime& runtime, bool has_secrets,
+                                                  const std::string& location) {
+  std::unique_ptr<ObjectStore> store = open_object_store(runtime, location);
+  if (!has_secrets) return store;
+  start_detached_thread([&runtime, location] {
+    try {
+      close_store(location);
+    } catch (const std::exception& error) {
+      runtime.post([&runtime, why = std::string(error.what())] { runtime.warn("{}", why); });
+    }
+  });
+  return store;
 }
 
 }  // namespace ferry
