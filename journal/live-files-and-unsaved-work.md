@@ -37,6 +37,6 @@ Taking the lock away was not enough for the final. The page sends its requests i
 | Sync each change | Every step of a drag would wait for the disk |
 | A hidden file for each session, locked with `flock`, and replaced at each change | A loss of power may take the last changes |
 
-The last won. In two runs of 200 changes on a busy machine, a change was answered in 1.8 ms at the median and in 4.7 and 6.5 ms at p95. At 98a71f27 those were 0.7 ms, and 0.9 and 1.2 ms.
+The last won, and [now syncs too](bugs/live-killed-loses-edits.md), which costs a drag about 5 ms a step. Without that, in two runs of 200 changes on a busy machine, a change was answered in 1.8 ms at the median and in 4.7 and 6.5 ms at p95. At 98a71f27 those were 0.7 ms, and 0.9 and 1.2 ms.
 
 An offer restores the whole text, as a snapshot does, and does not merge it with later edits of the file, because the visible file is a plain shot and has no record of its base. If the file is newer, the page says so and keeps a copy of it.

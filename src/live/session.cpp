@@ -400,8 +400,8 @@ void Session::adopt(WorkingCopy copy) {
   shot_ = std::move(next);
   light_ids_.follow(copy_.shown_lights_in(copy), shot_.shot.lights.size());
   copy_ = std::move(copy);
+  render();  // The farm works while this waits for the disk.
   note_unsaved(text);
-  render();
 }
 
 void Session::adopt_undoably(WorkingCopy copy, const std::string& gesture) {

@@ -22,7 +22,8 @@ class FileWatcher {
   // Whether it was there, and has since been missing or empty for longer than a save takes.
   bool has_gone() const;
   // Writes the file whole, with the group and mode that it has, and through any link to it.
-  // Throws BadInput if that would replace a text that `poll` has not returned.
+  // Throws BadInput if that would replace a text that `poll` has not returned, or a file that
+  // another program is writing.
   void save(std::string text);
 
   // As last read or saved.

@@ -52,7 +52,6 @@ UnsavedChanges::UnsavedChanges(fs::path shot_file)
       hidden_(shot_file_.parent_path() /
               fmt::format("{}{}{}", hidden_prefix_, draw_request_key(), kHiddenEnding)) {}
 
-// It does not wait for the disk, since each step of a drag comes through here.
 void UnsavedChanges::keep(const std::string& text) {
   if (locked_ && text == kept_text_) return;
   const Draft draft(hidden_);
@@ -60,9 +59,11 @@ void UnsavedChanges::keep(const std::string& text) {
   ::fchmod(file.descriptor(), S_IRUSR | S_IWUSR);
   ::flock(file.descriptor(), LOCK_EX | LOCK_NB);
   file.append(bytes_of(text));
-  file.start_writeback(0, text.size());
+  file.sync();
   fs::rename(draft.path(), hidden_);
   locked_ = std::move(file);
+  kept_text_.clear();
+  sync_folder(fs::absolute(hidden_).parent_path());
   kept_text_ = text;
 }
 

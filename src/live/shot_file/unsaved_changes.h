@@ -17,8 +17,8 @@ class UnsavedChanges {
  public:
   explicit UnsavedChanges(std::filesystem::path shot_file);
 
-  // Puts the shot's whole text in the hidden file. It outlasts the death of the process from the
-  // moment that this returns. Throws an Error if it cannot be written.
+  // Puts the shot's whole text in the hidden file. It outlasts a loss of power from the moment that
+  // this returns. Throws an Error if it cannot be written.
   void keep(const std::string& text);
   // Removes the hidden file.
   void forget();
