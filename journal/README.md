@@ -249,6 +249,7 @@ the commits that it cites.
 | [live-lighting](live-lighting.md) | How does an edit reach the screen? | As a chain of ordinary jobs from coarse to fine, each of which supersedes the last. | 0.17 to 0.19 s at p95 on a local farm |
 | [local-farm](local-farm.md) | How do many farms share one machine? | Each takes blocks of ports, and a loopback address for etcd. | 60 workers start in 4 s |
 | [metrics](metrics.md) | Where do workers' metrics come from? | They ride on heartbeats, and the leader serves them. | 27 ms to write the page for 1,000 workers |
+| [one-version](one-version.md) | How do the frames of one command, and the tasks of one farm manager's job, come to be of one version of their source? | Each reading reports all that it found, and is taken only if all that earlier readings found is still true. Tasks share that record in a file. | About 45 ms for the first frame of a large source, and 6 µs a file for each later one |
 | [passes](passes.md) | How is light divided into diffuse and specular, with no extra rays? | Each ray carries the share that the first surface gave it. | The passes add up to the beauty exactly |
 | [pipeline](pipeline.md) | How do the API's description and clients stay true? | OpenAPI is generated, and completion asks the program. | - |
 | [security](security.md) | How are links between nodes protected? | By TLS 1.3, with the farm's key as its pre-shared key. It replaced a handshake of our own. | 14 KB for each end of a link, and 0.4 ms to open it |

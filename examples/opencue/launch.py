@@ -16,7 +16,7 @@ import os
 import pathlib
 import re
 import shlex
-import time
+import uuid
 
 import ferry
 
@@ -26,6 +26,8 @@ TASK = pathlib.Path(__file__).resolve().with_name("task.sh")
 IMAGE = re.compile(rb'"(?:image|gobo|ies|-?\d+)"\s*:\s*("(?:\\["\\/bfnrt]|\\u[0-9a-fA-F]{4}|[^"\\\0-\x1f])*")')
 # A comment, or a string, in which none starts.
 COMMENT = re.compile(rb'("(?:\\.|[^"\\])*")|//[^\r\n]*|/\*.*?\*/', re.DOTALL)
+# Ferry either puts the frame's number in such a place, or refuses the name.
+FRAME_MARK = re.compile(r"#(?!\d)|@(?![^\W_])|%(0\d+[dig]|[dig]\b|\()|\$[\w{]|<.*>|{.*}")
 
 
 def pins(shot_file: pathlib.Path) -> list[str]:
@@ -37,14 +39,13 @@ def pins(shot_file: pathlib.Path) -> list[str]:
 
 
 def task_command(scene, shot_file, output):
-    """Quoted, as OpenCue joins the words and gives them to a shell. A held scene goes by its id, and a
-    stage is held to the time of the launch, or a push or a save in mid-sequence would change the later frames."""
+    """Quoted, as OpenCue joins the words and gives them to a shell. A held scene goes by its id, and the frames
+    compare what they read in a hidden file, or a push or a publish in mid-sequence would change the later frames."""
     farm = ferry.Farm()
     words = [str(TASK), *(pins(pathlib.Path(shot_file).absolute()) if shot_file else [])]
-    if os.path.isfile(scene):
-        words += [os.path.abspath(scene), "--saved-before", str(time.time())]
-    else:
-        words += [farm.scene(scene)["id"]]
+    words += [os.path.abspath(scene) if os.path.isfile(scene) else farm.scene(scene)["id"]]
+    folder = next(filter(os.path.isdir, pathlib.Path(output).absolute().parents))
+    words += ["--versions", str(folder / f".ferry-versions-{uuid.uuid4().hex}")]
     words += ["--farm", farm.file, "--output", os.path.abspath(output)]
     words += ["--shot", os.path.abspath(shot_file)] if shot_file else []
     return [shlex.quote(word) for word in words]
@@ -77,7 +78,7 @@ def main():
     parser.add_argument("output", help="with ####, %%04d or $F4 for the frame's number")
     parser.add_argument("--show", required=True, help="OpenCue's")
     arguments = parser.parse_args()
-    if not set(arguments.output) & set("#@%$<"):
+    if not FRAME_MARK.search(arguments.output):
         parser.error("every frame would be written to one file; put #### in its name")
     command = task_command(arguments.scene, arguments.shot, arguments.output)
     launch(arguments.show, shot_name(arguments.shot or pathlib.Path(arguments.scene)), arguments.frames, command)

@@ -64,6 +64,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Losses a few seconds apart destroy a scene](last-copies-wait-for-repair.md)
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md)
 - [The last workers left at once if the store was in any trouble, or they were not yet up](last-workers-give-up-on-a-troubled-store.md)
+- [The last workers left with the only copies while the store was down, and they still had notice](last-workers-leave-during-an-outage.md)
 - [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md)
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
 - [A double click removed two snapshots](live-double-click-removes-two.md)
@@ -101,6 +102,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
 - [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
 - [The pages knew lights and jobs by their place in a list](pages-match-by-position.md)
+- [Two passes wrote the same files if their products spelt the frame differently](passes-overwrite-one-another.md)
 - [A queue of frames stopped the handover of last copies](queue-blocks-handover.md)
 - [On nearly full disks the sky of an accepted job was not repaired](queued-sky-is-not-repaired.md)
 - [An acknowledged refinement lost its shot](refine-loses-its-shot.md)
@@ -136,6 +138,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [With `--copies 3`, jobs and counts were acknowledged on two disks](third-copy-follows-the-acknowledgement.md)
 - [In a handover to a small disk, tiles took the room of regions](tiles-take-the-room-of-regions.md)
 - [`token issue -o farm.json` replaced a local farm's record](token-issue-replaces-a-local-farms-record.md)
+- [Tasks whose output had a pattern that Ferry does not read all wrote one file](unexpanded-pattern-is-one-file.md)
 - [Workers that no coordinator could reach deposed every leader](unreachable-newcomers-depose-leaders.md)
 - [What a worker put in a former copy of the store counted as stored](worker-puts-in-a-former-copy.md)
 - [On a wrong or empty etcd, removing one scene destroyed the real farm's others](wrong-etcd-deletes-shared-blobs.md)
@@ -401,6 +404,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The queue's rows slide under a resting pointer, so a click changes another job](queue-rows-slide-under-the-pointer.md)
 - [A reader took the end of an earlier push for the end of its own](reader-believes-earlier-push.md)
 - [Readers of two versions of a file took each other's scene, or waited for ever](readers-of-two-versions.md)
+- [`refine` of a sequence ignored the options for its files](refine-drops-options-for-the-file.md)
 - [A backup that had exited 75 was made later, and pinned the store](refused-backup-is-made-later.md)
 - [The page's Regions paints a scene that is safe in the store as "Lost"](regions-paints-a-stored-scene-lost.md)
 - [Controls that only another renderer reads were ignored](renderers-controls-ignored.md)
@@ -414,6 +418,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md)
 - [A metallic UsdPreviewSurface with an opacity below one became an opaque white mirror](see-through-metal-turns-opaque.md)
+- [Sequences and OpenCue jobs mixed two versions after a publish that left the times of files alone](sequence-misses-a-publish.md)
 - [A sequence mixed two versions of an asset that was published meanwhile](sequence-mixes-a-resolvers-versions.md)
 - [A sequence mixes two versions of a stage that is saved meanwhile](sequence-mixes-versions-of-its-source.md)
 - [A sequence read all its images again when one that had keys changed](sequence-rereads-images.md)
@@ -531,6 +536,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An artist could put her own texture into another's push](forged-summary.md)
 - [Names, folders and wheels were trusted too far](hardening.md)
 - [A page over plain HTTP could give orders through an operator's browser](http-origin.md)
+- [The store of an earlier release stayed open to all if its nodes were started by hand](older-store-stays-open.md)
 - [One artist could use up every name, scene or disk](one-artist-takes-all.md)
 - [An artist could rename and remove another's scene](others-scene.md)
 - [A restore, or an etcd that goes back in time, revives revoked tokens](restore-revives-revoked-token.md)

@@ -10,7 +10,7 @@
 
 **Fix.** Its folder must have changed as well, as it does when a file is made or moved there.
 
-**Test.** `base.FileVersions.SoDoesANewFileThatMayHideOneThatWasRead`.
+**Test.** `base.SourceVersions.OnlyAChangeToWhatWasReadEndsASequence`. The rule [has since been replaced](../one-version.md), and a file that has yet to be read may now change freely.
 
 **Cost.** None. `chmod -R`, or a link in the same folder, changes that too, and still stops such a sequence.
 

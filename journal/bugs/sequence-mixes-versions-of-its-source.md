@@ -10,7 +10,7 @@
 
 **Fix.** `FileVersions` keeps the size and the time of writing of every file that a sequence has read, USD's layers among them, and checks them all after each reading. A change ends the command with exit 2.
 
-**Test.** `system.usd_shots_in_motion.SavedMeanwhile.test_a_sequence_is_of_one_version_of_its_stage_or_stops`, and `base.FileVersions.*`.
+**Test.** `system.usd_shots_in_motion.SavedMeanwhile.test_a_sequence_is_of_one_version_of_its_stage_or_stops`, and `base.SourceVersions.*`.
 
 **Cost.** A save stops a sequence that is still being read. Each frame looks at every file that was read so far.
 

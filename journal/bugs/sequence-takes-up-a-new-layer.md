@@ -10,7 +10,7 @@
 
 **Fix.** A file that a later frame reads first is refused if it has changed since the sequence began, and has the name of one that an earlier frame read.
 
-**Test.** `base.FileVersions.SoDoesANewFileThatMayHideOneThatWasRead`.
+**Test.** `base.SourceVersions.AFileThatWasLookedForMayNeitherComeNorGo`. The rule [has since been replaced](../one-version.md) by one that needs no clock.
 
 **Cost.** A cache that is still being written stops a sequence, if its files have one name in a folder for each frame. Files with a number in their names do not. A file server's wrong clock can hide such a save, or have one just before the start refused.
 

@@ -131,7 +131,42 @@ std::string padded_frame(double frame, const FramePlace& place) {
   return text.insert(frame < 0 ? 1 : 0, place.digits - std::min(place.digits, digits), '0');
 }
 
+// Whether a variable or a place starts at that byte.
+bool starts_a_mark(std::string_view name, size_t at) {
+  const std::string_view rest = name.substr(at + 1);
+  const unsigned char before = at > 0 ? name[at - 1] : 0;
+  const unsigned char after = rest.empty() ? 0 : rest[0];
+  const auto is_closed_by = [&](char end) { return rest.find(end) != std::string_view::npos; };
+  switch (name[at]) {
+    case '$': return std::isalnum(after) != 0 || after == '{' || after == '(' || after == '_';
+    case '%': {
+      const bool is_a_share = std::isdigit(before) != 0 && std::isdigit(after) == 0;
+      const bool is_an_escape = rest.starts_with("20") || rest.starts_with("2f");
+      const size_t kind = rest.find_first_not_of("0123456789+-. ");
+      const bool is_a_format = kind != std::string_view::npos && kind < 6 &&
+                               std::string_view("diufgs({").find(rest[kind]) != std::string::npos;
+      const bool is_a_variable = std::isalpha(after) != 0 && is_closed_by('%');
+      return is_a_variable || (is_a_format && !is_a_share && !is_an_escape);
+    }
+    case '@': return std::isalnum(before) == 0 || std::isalnum(after) == 0;
+    case '#': return std::isalnum(before) == 0;
+    case '{': return is_closed_by('}');
+    case '<': return is_closed_by('>');
+    case '`': return is_closed_by('`');
+    case '[': return is_closed_by(']') && (rest.starts_with("frame") || rest.starts_with("Frame"));
+    case '?': return after == '?';
+    default: return name[at] == '*';
+  }
+}
+
 }  // namespace
+
+std::string_view unexpanded_mark_in(std::string_view name) {
+  for (size_t at = 0; at < name.size(); ++at) {
+    if (starts_a_mark(name, at)) return name.substr(at, name.find('.', at) - at);
+  }
+  return {};
+}
 
 FramePattern::FramePattern(std::string_view text) : text_(text) {
   for (size_t at = 0; at < text.size();) {

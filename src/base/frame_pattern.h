@@ -39,4 +39,9 @@ class FramePattern {
   std::vector<Place> places_;
 };
 
+// Returns what looks like some other program's variable or place for a frame's number, such as
+// ${CUE_FRAME}, {{frame}}, <Frame#>, %s or ????, in a name in which FramePattern finds no place.
+// It is empty for ordinary names, such as take#2, icon@2x, 50%denoised and my%20dog.
+std::string_view unexpanded_mark_in(std::string_view name);
+
 }  // namespace ferry

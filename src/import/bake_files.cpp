@@ -96,6 +96,11 @@ std::vector<ImportedShot> import_all(std::span<const fs::path> files, SceneSink&
   return shots;
 }
 
+void read_as_one_version(const ImportOptions& options, const std::function<void()>& read) {
+  if (options.versions) return options.versions->watch(read);
+  read();
+}
+
 }  // namespace
 
 bool is_source_file(const fs::path& path) { return find_format(path) != nullptr; }
@@ -164,12 +169,7 @@ std::string SourceFiles::scene_name() const {
 void SourceFiles::pour(SceneSink& sink) {
   warnings_.allow(options_.allowed);
   std::vector<ImportedShot> shots;
-  const auto read = [&] { shots = import_all(files_, sink, warnings_, options_); };
-  if (options_.versions) {
-    options_.versions->watch(read);
-  } else {
-    read();
-  }
+  read_as_one_version(options_, [&] { shots = import_all(files_, sink, warnings_, options_); });
   const std::string when = options_.frame ? fmt::format(" at frame {}", *options_.frame) : "";
   warnings_.require_allowed(files_[0].string() + when);
   if (shots_.empty()) shots_ = std::move(shots);
@@ -230,8 +230,9 @@ void SourceFiles::add_shots(SceneDescription& scene, Warnings& warnings, bool is
     // Whether a file gets the default lights must not depend on which of its glows are on just now.
     for (const double frame : shots_[i].roster.glow_frames()) {
       if (is_draft || is_lit(imported, scene.whole)) break;
-      if (frame != options_.frame)
-        imported.peak_glow = max(imported.peak_glow, glow_at(file, frame));
+      if (frame == options_.frame) continue;
+      read_as_one_version(
+          options_, [&] { imported.peak_glow = max(imported.peak_glow, glow_at(file, frame)); });
     }
     Shot shot = complete_shot(std::move(imported), scene, file.string(), warnings);
     if (shots_[i].is_animated)

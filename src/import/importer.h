@@ -6,7 +6,7 @@
 #include <vector>
 
 #include "bake/scene_sink.h"
-#include "base/system/file_versions.h"
+#include "base/system/source_version.h"
 #include "import/roster.h"
 #include "import/warnings.h"
 #include "scene/baked_layers.h"
@@ -33,7 +33,7 @@ struct ImportOptions {
   bool needs_vectors = false;
   // It is not, even if a stage's own settings ask for vectors: the shot may blur by itself.
   bool forgoes_vectors = false;
-  std::shared_ptr<FileVersions> versions;  // The frames of a sequence share one.
+  std::shared_ptr<SourceVersion> versions;  // The frames of a sequence share one.
   // Each is the name or the path of one of a stage's RenderPass prims, and gives a shot.
   std::vector<std::string> passes;
   std::string settings;  // Likewise, of a RenderSettings prim.

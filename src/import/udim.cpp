@@ -1,6 +1,9 @@
 #include "import/udim.h"
 
+#include <fmt/format.h>
+
 #include <optional>
+#include <ranges>
 
 #include "base/error.h"
 #include "base/system/file_versions.h"
@@ -39,6 +42,7 @@ std::map<UdimNumber, fs::path> list_tiles(const fs::path& path) {
     const auto number = parse_number<UdimNumber>(name.substr(before.size(), kDigits));
     if (number >= kFirstUdim) tiles[*number] = path.parent_path() / name;
   }
+  FileVersions::note_answer(path, fmt::to_string(fmt::join(std::views::keys(tiles), " ")));
   return tiles;
 }
 

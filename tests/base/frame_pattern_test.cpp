@@ -94,5 +94,22 @@ TEST(FramePattern, OrdinaryNamesHaveNoPlace) {
   }
 }
 
+TEST(FramePattern, OtherProgramsMarksAreToldFromOrdinaryNames) {
+  for (const char* name :
+       {"f_%dbeauty.exr", "f.%4dx.exr",      "f.%s.exr",         "f.%(number)04d.exr",
+        "f.%FRAME%.exr",  "v2%04s.exr",      "f$Fa.exr",         "f.$CUE_IFRAME.exr",
+        "f.${n}.exr",     "f.$(FRAME).exr",  "f.$1.exr",         "f.{}.exr",
+        "f.{0}.exr",      "f.{{Param}}.exr", "f.<ENDFRAME>.exr", "f.`padzero(4)`.exr",
+        "f@.exr",         "f.@FRAME@x.exr",  "f.#4.exr",         "f.[frame].exr",
+        "f.????.exr",     "f.*.exr"}) {
+    EXPECT_FALSE(FramePattern(name).has_place()) << name;
+    EXPECT_NE(unexpanded_mark_in(name), "") << name;
+  }
+  for (const char* name : {"", "a.exr", "take#2.exr", "icon@2x.png", "ann@home", "100%.exr",
+                           "50%denoised", "my%20dog", "a%2f.exr", "5$.exr", "a[2].exr", "why?"}) {
+    EXPECT_EQ(unexpanded_mark_in(name), "") << name;
+  }
+}
+
 }  // namespace
 }  // namespace ferry

@@ -5,22 +5,29 @@
 #include <chrono>
 #include <filesystem>
 #include <functional>
-#include <limits>
 #include <map>
+#include <optional>
 #include <set>
-#include <vector>
+#include <string>
 
 namespace ferry {
 
-// The files that a source was read from, each with the version that was read. It holds the frames
-// of a sequence to one version of each, and tells `ferry live` when to read its source again.
+// What one reading of a source found: its files, each with the version that was read, and whatever
+// else it looked up. It tells `ferry live` when to read its source again, and a SourceVersion holds
+// the readings of a sequence to one another.
 class FileVersions {
  public:
+  // Equal versions have equal content. All but the size are modulo 2^52, so that JSON holds them.
   struct Version {
     static Version of(const struct stat& status);
+    // Returns nothing if the file cannot be opened. NFS may answer `stat` from its cache for a
+    // minute after an edit, but this asks its server.
+    static std::optional<Version> of_file(const std::filesystem::path& path);
 
     uint64_t size = 0;
-    uint64_t written = 0;  // In nanoseconds, modulo 2^52, so that JSON holds it.
+    uint64_t written = 0;  // In nanoseconds.
+    uint64_t inode = 0;
+    uint64_t changed = 0;  // The time of its status, which no program can set.
 
     friend bool operator==(const Version&, const Version&) = default;
   };
@@ -32,6 +39,7 @@ class FileVersions {
 
     friend auto operator<=>(const Family&, const Family&) = default;
   };
+  using Families = std::map<Family, std::set<std::filesystem::path>>;
 
   // While this lives, what its thread reads is no part of any source.
   class Aside {
@@ -45,15 +53,6 @@ class FileVersions {
   // Every file that is stamped (stamp.h) or noted while `read` runs, on any thread, is one of the
   // source's, even if `read` throws. Only one call may be under way in a process.
   void record(const std::function<void()>& read);
-  // Records, and then throws BadInput if any file so far is no longer as it was first read. One
-  // that is gone has done no harm. It also throws for one that has been saved since the first call
-  // under the name of one that an earlier call read, since it may hide that on a search path,
-  // and for an asset's name that has resolved to two places.
-  void watch(const std::function<void()>& read);
-
-  // From now on `watch` also throws for a file that was saved after that time. So a sequence that
-  // began then keeps to one version, though several processes read its frames.
-  void began_at(double unix_seconds) { saved_before_ = std::min(saved_before_, unix_seconds); }
 
   // Whether a file has been saved, replaced or removed since it was read, or one that was
   // missing has appeared, or a family has other members.
@@ -65,22 +64,20 @@ class FileVersions {
   static void note(const std::filesystem::path& path, Version version);
   static void note_missing(const std::filesystem::path& path);
   static void note_family(const Family& family);
-  static void note_resolution(const std::string& name, const std::string& place);
+  // Of any other look-up, such as where a resolver finds an asset, or which tiles a set has.
+  static void note_answer(const std::string& question, const std::string& answer);
 
  private:
-  using Families = std::map<Family, std::vector<std::filesystem::path>>;
+  friend class SourceVersion;
 
   static Families with_present_members(Families families);
 
   std::chrono::system_clock::time_point began_;
-  double saved_before_ = std::numeric_limits<double>::infinity();
-  std::map<std::filesystem::path, Version> first_read_;
-  std::map<std::filesystem::path, Version> newly_read_;  // Since `watch` last checked.
-  std::set<std::string> names_;                          // Of `first_read_`, without their folders.
+  std::map<std::filesystem::path, Version> files_;  // All paths are absolute.
   std::set<std::filesystem::path> missing_;
   Families families_;
-  std::map<std::string, std::string> places_;  // Where each asset's name first resolved to.
-  std::string republished_;                    // A name that has since resolved elsewhere.
+  std::map<std::string, std::string> answers_;
+  std::string unsteady_;  // A file or a question that was not the same each time.
 };
 
 }  // namespace ferry

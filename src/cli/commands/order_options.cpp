@@ -22,7 +22,7 @@ void OrderOptions::add_to(CLI::App& command) {
 
 OrderOptions OrderOptions::of(const Pass& pass, const Passes& all) const {
   OrderOptions own = *this;
-  own.delivery_ = delivery_.of(pass, all);
+  own.delivery_ = delivery_.of(pass);
   if (all.all().size() > 1) own.pass_ = pass.name();
   return own;
 }

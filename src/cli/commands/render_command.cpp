@@ -179,13 +179,12 @@ void render_frame(const RenderOptions& options, const ReadableScene& scene, Refe
 
 void check_files_of(const Passes& passes, const RenderOptions& options) {
   if (!passes.can_name(options.output) || !passes.can_name(options.stats)) return;
-  passes.require_apart(options.output);
-  passes.require_apart(options.stats);
+  const std::vector<OutputFrame> frames = options.frames.times(options.import);
   for (const Pass& pass : passes.all()) {
     check_image_name(pass.in(options.output));
-    check_outputs(pass.in(options.output), pass.in(options.stats),
-                  options.frames.times(options.import));
+    check_outputs(pass.in(options.output), pass.in(options.stats), frames);
   }
+  passes.require_apart(options.output, options.stats, frames);
 }
 
 // So that a slip in the last pass costs no tracing of the first.

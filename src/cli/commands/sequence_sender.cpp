@@ -49,12 +49,12 @@ SequenceSender::SequenceSender(const SequenceOptions& options, const FramesOptio
   terms.set_denoise(order.finishing().denoises());
   if (terms.denoise()) *terms.mutable_denoising() = order.finishing().denoising();
   terms.set_keep_scenes(options.keeps_scenes);
-  passes.require_apart(options.write.value());
   for (const Pass& pass : passes.all()) {
     terms.set_write(pass.in(options.write.value()));
     frames_ = check_sequence_order(terms);
     sequences_.push_back({order.of(pass, passes).request().request_key(), terms});
   }
+  passes.require_apart_on_a_farm(options.write.value(), frames.times({}));
 }
 
 size_t SequenceSender::furthest_behind() const {

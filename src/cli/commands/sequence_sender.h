@@ -33,7 +33,7 @@ class SequenceSender {
     std::function<bool(int frame)> has_the_same_scene;
     // Has the next reading push its scene again. Returns false if it is not this client's to push.
     std::function<bool()> forget;
-    FileVersions& versions;
+    SourceVersion& versions;
   };
 
   // Throws BadInput if the frames, a path or the other options do not make sequences.

@@ -9,6 +9,7 @@
 #include "cli/commands/sequence_sender.h"
 #include "cli/options/options.h"
 #include "cli/options/shot_options.h"
+#include "cli/options/versions_option.h"
 #include "client/jobs.h"
 #include "import/bake_files.h"
 #include "shading/shot/shot_json.h"
@@ -29,6 +30,7 @@ struct SubmitOptions {
   FramesOption frames;
   OrderOptions order;
   SequenceOptions sequence;
+  VersionsOption versions;
   // This frees the farm from a try that the artist has given up. It is off because it cancels an
   // accepted job. Turn it on when trying one shot again and again.
   // journal/live-lighting.md uses the mechanism, and journal/bugs/supersede-cancels-other-shot.md
@@ -50,6 +52,8 @@ class FrameScenes {
   const SceneOutline& of(FrameNumber frame) {
     if (has(frame)) return *scene_;
     const SceneOutline scene = is_local_scene(options_.scene) ? push(frame) : find();
+    if (frame && !is_local_source(options_.scene) && !scene.name_was_removed)
+      options_.shot.source_version().add_answer(options_.scene, scene.id);
     if (passes_.all().size() > 1 && !has_checked_passes_) check_passes(scene, frame);
     scene_ = scene;
     frame_ = frame;
@@ -132,6 +136,7 @@ std::vector<PassOrder> orders_for(const Passes& passes, const SubmitOptions& opt
     orders.push_back({pass, options.order.of(pass, passes)});
     orders.back().order.delivery().check_outputs(options.frames.times(options.import));
   }
+  options.order.delivery().require_apart(passes, options.frames.times(options.import));
   return orders;
 }
 
@@ -139,6 +144,7 @@ uint32_t place(FarmClient& farm, const SceneOutline& scene, FrameNumber frame, c
                const SubmitOptions& options) {
   auto [request, images] = request_for(scene, frame, own.pass, options);
   request.set_request_key(own.order.request(frame).request_key());
+  options.versions.share(options.shot, options.scene, own.order.delivery().output());
   if (options.supersede) request.set_supersedes(previous_try(look_up_farm(farm), request));
   const pb::JobInfo job = own.order.place(farm, std::move(request), *images, frame);
   if (options.supersede) print_note("{}\n", fate_of_previous_try(farm, job));
@@ -186,7 +192,8 @@ void submit_sequence(const SubmitOptions& options) {
     return is_local_scene(options.scene);
   };
   const std::vector<uint32_t> numbers = sender.value().send(
-      farm, {read, [&](int frame) { return scenes.has(frame); }, forget, options.shot.versions()});
+      farm,
+      {read, [&](int frame) { return scenes.has(frame); }, forget, options.shot.source_version()});
   if (options.order.detaches()) fmt::print("{}\n", fmt::join(numbers, "\n"));
   for (const uint32_t number : numbers) options.order.await(farm, number, start);
 }
@@ -261,16 +268,11 @@ void add_submit_command(CLI::App& program) {
           "name with the same --shot and --time. A shot file goes by its whole path")
       ->excludes("--frames");
   options->sequence.add_to(command);
-  command
-      .add_option_function<double>(
-          "--saved-before", [options](double time) { options->shot.versions().began_at(time); },
-          "Exit 2 if any file of the source was saved after this Unix time. With it, frames that "
-          "are submitted one by one are all of one version")
-      ->type_name("SECONDS")
-      ->needs("--frames");
+  options->versions.add_to(command, options->shot);
   command.footer(
       "The image equals that of `ferry render`, bit for bit. Ctrl-C leaves the job running.");
   command.callback([options] {
+    options->order.delivery().check_for_a_new_shot();
     if (options->sequence.write) return submit_sequence(*options);
     submit(*options);
   });

@@ -80,7 +80,16 @@ void FinishingOptions::add_to(CLI::App& command) {
       ->group(kGroup);
 }
 
+std::vector<std::string> FinishingOptions::given() const {
+  std::vector<std::string> names;
+  for (const CLI::Option* option : command_->get_options()) {
+    if (option->get_group() == kGroup && !option->empty()) names.push_back(option->get_name());
+  }
+  return names;
+}
+
 void FinishingOptions::add_view_options_to(CLI::App& command) {
+  command_ = &command;
   add_name(command, "--ocio", ocio_.config,
            "An OpenColorIO config, whose default view a picture then has. The other --ocio options "
            "use $OCIO without it, or else the ACES studio config")

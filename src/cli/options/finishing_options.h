@@ -17,6 +17,8 @@ class FinishingOptions {
   void add_to(CLI::App& command);
   // Only those options that choose a view, for a command that shows pictures and writes none.
   void add_view_options_to(CLI::App& command);
+  // The names of those of its options that the command line has.
+  std::vector<std::string> given() const;
   // Nothing if no view was asked for.
   std::optional<OcioTransform> view() const { return transform_for("picture.png"); }
 
@@ -45,6 +47,7 @@ class FinishingOptions {
   // Nothing if no transform was asked for.
   std::optional<OcioTransform> transform_for(const std::string& path) const;
 
+  const CLI::App* command_ = nullptr;
   // With this, 16 samples had less error than 128 without in four views of six: 44 against 206 in
   // the kitchen, but 41 against 14 in `aerial`. It is off because it blurs fine detail, is not
   // exact, and needs an optional wheel. Turn it on for drafts, most of all indoors and at night.

@@ -1,5 +1,6 @@
 #include "cli/options/output_names.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/error.h"
@@ -25,7 +26,30 @@ void check_output(const std::string& path, std::span<const OutputFrame> frames) 
 
 }  // namespace
 
+// A folder may well have such a name, unless it speaks of a frame.
+void require_no_unexpanded_mark(const std::string& path) {
+  const std::filesystem::path parts = path.substr(0, path.find_last_not_of('/') + 1);
+  if (FramePattern(parts.filename().native()).has_place()) return;
+  const bool has_a_numbered_folder = std::ranges::any_of(parts, [](const auto& part) {
+    const FramePattern pattern(part.native());
+    return pattern.has_place() && !pattern.is_doubtful();
+  });
+  if (has_a_numbered_folder) return;
+  for (auto part = parts.begin(); part != parts.end(); ++part) {
+    const std::string_view mark = unexpanded_mark_in(part->native());
+    const bool is_of_a_frame = std::next(part) == parts.end() ||
+                               mark.find("rame") != std::string::npos ||
+                               mark.find("RAME") != std::string::npos;
+    if (mark.empty() || !is_of_a_frame) continue;
+    throw BadInput(
+        "{}: Ferry does not expand {}, so every frame would be written here; put #### where its "
+        "number is to go",
+        path, mark);
+  }
+}
+
 std::string numbered(const std::string& path, OutputFrame frame) {
+  if (frame) require_no_unexpanded_mark(path);
   if (!FramePattern(path).has_place()) return path;
   const std::filesystem::path parts = path.substr(0, path.find_last_not_of('/') + 1);
   const bool needs_a_folder = frame && !FramePattern(parts.filename().native()).has_place();

@@ -2,10 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <set>
+#include <unordered_map>
 
 #include "base/frame_pattern.h"
 #include "base/utf8.h"
+#include "render/image/deep_image.h"
 
 namespace ferry {
 namespace {
@@ -17,6 +18,31 @@ void put_in_place(std::string& path, std::string_view place, const std::string& 
        at = path.find(place, at + text.size()))
     path.replace(at, place.size(), text);
 }
+
+// Refuses a file that it has been given before.
+class FilesOfPasses {
+ public:
+  void add(const std::filesystem::path& file, const Pass& pass) {
+    const auto [entry, is_new] = writers_.try_emplace(file, &pass);
+    if (is_new) return;
+    if (entry->second == &pass) {
+      throw BadInput(
+          "{}: several frames or files would be written here; give each a name of its own, with "
+          "#### where its number is to go",
+          file.string());
+    }
+    throw BadInput("{}: several passes would be written here; put <pass> where its name is to go",
+                   file.string());
+  }
+  // Any frame's shot may ask for a deep file beside it.
+  void add_image(const std::filesystem::path& file, const Pass& pass) {
+    add(file, pass);
+    if (const std::string deep = deep_name_beside(file); !deep.empty()) add(deep, pass);
+  }
+
+ private:
+  std::unordered_map<std::string, const Pass*> writers_;
+};
 
 }  // namespace
 
@@ -70,13 +96,35 @@ bool Passes::can_name(const std::string& path) const {
   return has_learnt_ || path.find(kPlaceOfProduct) == std::string::npos;
 }
 
-void Passes::require_apart(const std::string& path) const {
-  if (path.empty()) return;
-  std::set<std::filesystem::path> files;
+void Passes::require_apart(const std::string& image, const std::string& stats,
+                           std::span<const OutputFrame> frames) const {
+  FilesOfPasses files;
+  std::map<std::filesystem::path, std::filesystem::path> real_folders;
+  const auto real_path_of = [&](const std::filesystem::path& file) {
+    const auto [folder, is_new] = real_folders.try_emplace(file.parent_path());
+    if (is_new)
+      folder->second =
+          std::filesystem::weakly_canonical(std::filesystem::absolute(file).parent_path());
+    return folder->second / file.filename();
+  };
   for (const Pass& pass : all_) {
-    if (files.insert(std::filesystem::path(pass.in(path)).lexically_normal()).second) continue;
-    throw BadInput("{}: several passes would be written here; put <pass> where its name is to go",
-                   pass.in(path));
+    const std::string own_image = pass.in(image);
+    const std::string own_stats = pass.in(stats);
+    for (const OutputFrame frame : frames) {
+      if (!image.empty()) files.add_image(real_path_of(numbered(own_image, frame)), pass);
+      if (!stats.empty()) files.add(real_path_of(numbered(own_stats, frame)), pass);
+    }
+  }
+}
+
+void Passes::require_apart_on_a_farm(const std::string& pattern,
+                                     std::span<const OutputFrame> frames) const {
+  FilesOfPasses files;
+  for (const Pass& pass : all_) {
+    require_no_unexpanded_mark(pass.in(pattern));
+    const FramePattern own(pass.in(pattern));
+    for (const OutputFrame frame : frames)
+      files.add_image(std::filesystem::path(own.at(frame.value())).lexically_normal(), pass);
   }
 }
 

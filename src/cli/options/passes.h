@@ -1,5 +1,6 @@
 #pragma once
 
+#include "cli/options/output_names.h"
 #include "import/bake_files.h"
 
 namespace ferry {
@@ -36,8 +37,13 @@ class Passes {
   void learn(const ProductsOfShots& products);
   // Whether `Pass::in` can be asked about the path yet.
   bool can_name(const std::string& path) const;
-  // Throws BadInput if two passes would be written to one file. It passes an empty path.
-  void require_apart(const std::string& path) const;
+  // Throws BadInput if two of the files that the passes write at those frames would be one, by
+  // whatever pattern or link. Either name may be empty.
+  void require_apart(const std::string& image, const std::string& stats,
+                     std::span<const OutputFrame> frames) const;
+  // The same for a pattern under a farm's outputs.
+  void require_apart_on_a_farm(const std::string& pattern,
+                               std::span<const OutputFrame> frames) const;
 
  private:
   std::vector<Pass> all_;

@@ -1,9 +1,40 @@
 #include "cli/options/sequence_files.h"
 
+#include <nlohmann/json.hpp>
+
 #include "base/system/file.h"
 #include "scene/image_blob.h"
 
 namespace ferry {
+
+void SequenceFiles::foresee(std::string_view text, const std::filesystem::path& base) {
+  using Event = nlohmann::json::parse_event_t;
+  bool is_at_a_frame = false;
+  const auto take = [&](int /*depth*/, Event event, nlohmann::json& value) {
+    if (event == Event::key) {
+      is_at_a_frame = value.get_ref<std::string&>().find_first_of("-0123456789") == 0;
+    } else if (is_at_a_frame && value.is_string()) {
+      const std::filesystem::path path = std::filesystem::absolute(base / value.get<std::string>());
+      if (!foreseen_.contains(path)) foreseen_[path] = FileVersions::Version::of_file(path);
+    }
+    return event != Event::value;
+  };
+  if (text.find("\"keys\"") == std::string_view::npos) return;
+  std::ignore =
+      nlohmann::json::parse(text, take, /*allow_exceptions=*/false, /*ignore_comments=*/true);
+}
+
+Bytes SequenceFiles::load_first(const std::filesystem::path& path, ShotFile kind) {
+  Bytes blob;
+  SourceVersion one;
+  one.watch_file(path, [&] { blob = load_shot_file(path, kind); });
+  if (foreseen_[std::filesystem::absolute(path)] == FileVersions::Version::of_file(path)) {
+    version_.merge(one);
+  } else {
+    version_.add(one);
+  }
+  return blob;
+}
 
 ShotFileCache::Blobs SequenceFiles::load(Shot& shot, const std::filesystem::path& base) {
   auto ids = ids_;
@@ -13,7 +44,7 @@ ShotFileCache::Blobs SequenceFiles::load(Shot& shot, const std::filesystem::path
     if (parse_blob_reference(name)) return;
     const auto [entry, is_new] = ids.try_emplace({base / name, kind});
     if (is_new) {
-      Bytes blob = load_shot_file(base / name, kind);
+      Bytes blob = load_first(base / name, kind);
       entry->second = BlobId::of(blob);
       new_blobs[entry->second] = std::move(blob);
     }

@@ -178,8 +178,20 @@ void ShotOptions::add_to(CLI::App& command) {
 }
 
 const ShotText& ShotOptions::text_of_file(const std::string& file) const {
-  if (!texts_.contains(file)) texts_.try_emplace(file, text_in(file), file);
-  return texts_.at(file);
+  if (texts_.contains(file)) return texts_.at(file);
+  const std::string text = text_in(file);
+  if (std::filesystem::is_regular_file(file))
+    version_of_texts_.add_answer(std::filesystem::absolute(file), BlobId::of(bytes_of(text)).hex());
+  const ShotText& parsed = texts_.try_emplace(file, text, file).first->second;
+  images_.foresee(text, std::filesystem::path(file).parent_path());
+  return parsed;
+}
+
+SourceVersion ShotOptions::all_that_was_read() const {
+  SourceVersion all = *source_version_;
+  all.merge(version_of_texts_);
+  all.merge(images_.version());
+  return all;
 }
 
 ShotStack ShotOptions::likely_texts() const {
@@ -267,7 +279,7 @@ std::optional<bool> ShotOptions::has_vectors() const {
 ImportOptions ShotOptions::import_options_over(const ShotStack& texts, const ImportOptions& given,
                                                FrameNumber frame) const {
   ImportOptions options = with_choices(at_frame(given, frame), texts.source_choices());
-  if (frame) options.versions = versions_;
+  if (frame) options.versions = source_version_;
   // These change nothing else in a scene, so asking for the layer is enough.
   for (const std::string_view matte : kBakedMattes) {
     if ((aovs_ && std::ranges::count(aovs_->items(), matte) > 0) ||

@@ -64,7 +64,9 @@ class ShotOptions {
   // The same for the shot that --shot names.
   ImportOptions import_options(const ImportOptions& given, FrameNumber frame = {}) const;
   // Of the source files that the frames of a sequence have read.
-  FileVersions& versions() const { return *versions_; }
+  SourceVersion& source_version() const { return *source_version_; }
+  // The same, with the shot's own files.
+  SourceVersion all_that_was_read() const;
   // Whether one reading of an animated source serves both frames.
   bool reads_alike(const ImportOptions& given, FrameNumber one, FrameNumber other) const;
   // The warnings of a bake that do not concern this shot, since its file has its own camera or
@@ -102,7 +104,8 @@ class ShotOptions {
   mutable std::map<std::string, ShotText> texts_;
   mutable std::set<std::string> warned_of_;
   mutable SequenceFiles images_;
-  std::shared_ptr<FileVersions> versions_ = std::make_shared<FileVersions>();
+  mutable SourceVersion version_of_texts_;
+  std::shared_ptr<SourceVersion> source_version_ = std::make_shared<SourceVersion>();
 };
 
 }  // namespace ferry

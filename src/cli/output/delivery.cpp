@@ -101,13 +101,26 @@ void Delivery::check_denoiser(FarmClient& farm) const {
 void Delivery::check_suits(const pb::JobInfo& job) const {
   if (!output_.empty() || !stats_.empty() || display_.viewer() != nullptr) check_has_an_image(job);
   if (!output_.empty() && !job.bare_shot().empty()) finishing_.form_for(job);
-  if (job.has_sequence() && finishing_.denoises() && !job.sequence().denoise())
-    throw BadInput("--denoise: sequence {} was submitted without it", job.job());
+  if (!output_.empty()) return;
+  for (const std::string& option : finishing_.given()) {
+    if (!job.has_sequence())
+      throw BadInput("{}: is for the image's file, and there is no -o to name one", option);
+    if (option == "--denoise" && job.sequence().denoise()) continue;
+    throw BadInput(
+        "{}: the farm writes the files of sequence {} as it was submitted; submit it again to have "
+        "them otherwise",
+        option, job.job());
+  }
 }
 
-Delivery Delivery::of(const Pass& pass, const Passes& all) const {
-  all.require_apart(output_);
-  all.require_apart(stats_);
+void Delivery::check_for_a_new_shot() const {
+  for (const std::string& option : finishing_.given()) {
+    if (output_.empty() && option.starts_with("--ocio"))
+      throw BadInput("{}: needs -o, since a job does not keep it; give it to `ferry wait`", option);
+  }
+}
+
+Delivery Delivery::of(const Pass& pass) const {
   Delivery own = *this;
   own.output_ = pass.in(output_);
   own.stats_ = pass.in(stats_);
@@ -202,7 +215,7 @@ bool Delivery::deliver(FarmClient& farm, const FarmOption& option, uint32_t numb
                                      to_fetch, option.suggest(fmt::format("cancel {}", number))));
   if (!output_.empty()) farm.expect_bulk_data();
   pb::JobInfo job = look_up_job(farm, number);
-  check_suits(job);
+  if (!submitted) check_suits(job);  // Otherwise that was done before the job was made.
   if (job.has_sequence()) return false;
   check_not_abandoned(job);
   const bool was_warned = submitted && job.copies() == 1;  // By the submit.

@@ -21,13 +21,20 @@ class Delivery {
   void check_outputs(const std::vector<OutputFrame>& frames = {std::nullopt}) const;
   // Throws if the image is to be denoised, and neither this machine nor any worker can do that.
   void check_denoiser(FarmClient& farm) const;
-  // Throws BadInput if the job is a sequence, and something is asked for that only an image has.
+  // Throws BadInput if an option would be ignored for a job that has its shot already. Every
+  // finishing option is, unless this command writes a file.
   void check_suits(const pb::JobInfo& job) const;
+  // The same for a submit, whose shot keeps all but the options of OpenColorIO.
+  void check_for_a_new_shot() const;
+  const std::string& output() const { return output_; }  // It may be empty.
   const FinishingOptions& finishing() const { return finishing_; }
   // Returns a copy that has that frame's number in the names of its files.
   Delivery of(OutputFrame frame) const;
-  // Likewise for a pass. Throws BadInput if another of the passes would have the same files.
-  Delivery of(const Pass& pass, const Passes& all) const;
+  // Likewise for a pass.
+  Delivery of(const Pass& pass) const;
+  void require_apart(const Passes& passes, std::span<const OutputFrame> frames) const {
+    passes.require_apart(output_, stats_, frames);
+  }
   bool can_be_named_by(const Passes& passes) const {
     return passes.can_name(output_) && passes.can_name(stats_);
   }

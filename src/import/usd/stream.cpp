@@ -20,11 +20,12 @@ namespace {
 void note_source_file(const Json& file) {
   const std::filesystem::path path = file["path"].text();
   if (file["size"]) {
-    FileVersions::note(path, {file["size"].integer(), file["written"].integer()});
+    FileVersions::note(path, {file["size"].integer(), file["written"].integer(),
+                              file["inode"].integer(), file["changed"].integer()});
   } else if (file["ending"]) {
     FileVersions::note_family({path, file["ending"].text()});
   } else if (file["asset"]) {
-    FileVersions::note_resolution(file["asset"].text(), path);
+    FileVersions::note_answer(file["asset"].text(), path);
   } else {
     FileVersions::note_missing(path);
   }

@@ -8,7 +8,7 @@ import unittest.mock
 from browser import Browser
 from harness import FERRY, ROOT
 from local_farm import wait_until
-from sequences import PATTERN, SMALL, SequenceTest
+from sequences import PATTERN, SMALL, SequenceTest, write_walk
 
 sys.path += [str(ROOT / "python"), str(ROOT / "examples/opencue")]
 import launch
@@ -59,7 +59,11 @@ class Scripts(SequenceTest):
         run_frame(7, 0)
         self.assert_same_image("f.7.exr", self.reference(self.walk, *SMALL, "--time", 7))
         self.walk.write_text(self.walk.read_text())
-        self.assertIn("has changed since the sequence began", run_frame(8, 2))
+        run_frame(8, 0)
+        published = write_walk(self.folder / "older.gltf", {0: 1, 2000: 200})
+        os.utime(published, (0, 0))
+        published.replace(self.walk)
+        self.assertIn("has changed since the sequence began", run_frame(9, 2))
 
 
 class Page(SequenceTest):

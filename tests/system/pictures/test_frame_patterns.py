@@ -52,6 +52,17 @@ class FramePatterns(FarmTest):
         self.ferry("render", *self.order, "-o", "take#.exr")
         self.assertIn("take#.exr", self.names_in("."))
 
+    def test_a_mark_that_ferry_does_not_expand_is_refused_before_any_work(self):
+        self.start_farm(1, outputs=self.folder / "outputs")
+        (self.folder / "{frame_number}").mkdir()
+        for name in ("f_%dbeauty.exr", "f.$CUE_IFRAME.exr", "f.{{n}}.exr", "{frame_number}/f.exr"):
+            for command in (("render", "--time", 1, "-o"), ("submit", "--frames", 1, "-o"), ("submit", "--frames", 1, "--write")):
+                self.assert_fails([command[0], *self.order, *command[1:], name], "Ferry does not expand")
+        self.assert_fails(["render", *self.order, "--time", 1, "-o", "f.#.exr", "--stats", "f.<ENDFRAME>.json"], "does not expand <ENDFRAME>")
+        self.assertEqual((self.status()["jobs"], self.status()["scenes"]), ([], []))
+        for name in ("take#2.exr", "icon@2x.exr", "50%denoised.exr", "$SHOT.#.exr"):
+            self.ferry("render", *self.order, "--time", 1, "-o", name)
+
     def test_a_pattern_with_no_frame_is_refused_before_any_work(self):
         self.start_farm(2)
         commands = [("render", *self.order), ("submit", *self.order), ("wait", 1), ("refine", 1, "--spp", 2)]

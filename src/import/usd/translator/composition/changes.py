@@ -112,7 +112,7 @@ def note_again(findings: Findings) -> None:
     for file in findings.files - _sought:
         _sought.add(file)
         stamp, path = stamp_of(file), Ar.SplitPackageRelativePathOuter(file)[0]
-        _unreported.append({"path": path, "size": stamp[0], "written": stamp[1] % 2**52} if stamp else {"path": path})
+        _unreported.append(_version(path, *stamp) if stamp else {"path": path})
     for search in findings.searches:
         note_missing(*search)
     for search in findings.tile_sets:
@@ -153,8 +153,12 @@ def _places_of(name: str, user: str) -> list[str]:
     return [os.path.abspath(os.path.join(folder, name)) for folder in folders]
 
 
+def _version(path: str, size: int, written: int, inode: int, changed: int) -> dict[str, object]:
+    return {"path": path, "size": size, "written": written % 2**52, "inode": inode % 2**52, "changed": changed % 2**52}
+
+
 def _note_version(path: str, status: os.stat_result) -> None:
-    _unreported.append({"path": path, "size": status.st_size, "written": status.st_mtime_ns % 2**52})
+    _unreported.append(_version(path, status.st_size, status.st_mtime_ns, status.st_ino, status.st_ctime_ns))
 
 
 def _has_changed(path: str, follows: bool) -> bool:
