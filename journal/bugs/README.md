@@ -15,6 +15,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
+- [After a rewind of etcd, a wrong clock can make a forgotten change undo a later one](wrong-clock-orders-two-histories.md)
 
 ## Fixed: lost data
 

@@ -14,7 +14,10 @@ The client then shuns that standby, but the next command is another process, and
 `verify` still waited, for its downloads of blobs. So a gateway that is cut off from all of a blob's holders now says so at once, and the client asks another.
 With the standby cut off from three workers, `verify` then took 0.63, 0.54 and 0.95 s, against 15.6, 15.7 and 16.1 s.
 
-**Test.** `test_partial_cuts.Ports.test_a_gateway_that_is_cut_off_from_the_keepers_says_so_without_waiting_for_them`, and `test_a_gateway_that_is_cut_off_from_the_holders_of_a_blob_says_so_without_waiting_for_them` beside it.
+A gateway that was cut off from only one holder still asked that one first for half of the blobs, and waited 5 s each time: `verify` took 90 s for 1
+(`core/verify_waits_for_one_cut_off_worker`, by a later tester). It now asks silent holders last.
+
+**Test.** `coordinator.GatewayTest.AHolderOfABlobThatIsKnownToBeSilentIsAskedLast`, `test_partial_cuts.Ports.test_a_gateway_that_is_cut_off_from_the_keepers_says_so_without_waiting_for_them`, and `test_a_gateway_that_is_cut_off_from_the_holders_of_a_blob_says_so_without_waiting_for_them` beside it.
 The second cuts both gateways off. Without the fix it failed after 820 s, for which `ferry info --patience 1` had tried again.
 
 **Attempts to break it.** The figures for images are those of the tester who found it. Those for `verify` are the author's. A gateway needs some seconds to notice a cut, and commands are slow until then.

@@ -11,7 +11,7 @@
 A cut in that gap could be found only by the chunk's own timeout of 20 s, which did not mark the worker as silent. Also, the leader acted on a silence only at its next
 upkeep, by when the client had often asked the other gateway, which waited 5 s more.
 
-**Fix.** A gateway pings a worker that has chunks in flight every 200 ms. It holds back only while its own queue to that worker has bytes, and the transport gives up a queue that does not move.
+**Fix.** A gateway pings a worker that has chunks in flight every 200 ms. It holds back only while bytes are on their way to that worker, in its own queue or the kernel's, and the transport gives up a queue that does not move.
 The leader reviews its chores as soon as it hears of a silence.
 
 **Test.** `coordinator.ChunksInFlight.FailWithAPingEvenIfTheWorkerFellSilentJustAfterTheLastOne` needs no luck, and was seen to fail without the fix.
@@ -19,4 +19,6 @@ The leader reviews its chores as soon as it hears of a silence.
 
 **Cost.** Five pings a second to each worker that is being sent chunks, as was meant all along.
 
-**Attempts to break it.** See [the tests that depend on the clock](../tests-that-depend-on-the-clock.md).
+**Attempts to break it.** A tester cut nine links in mid-push, and all 27 pushes ended within 19 s. The same tester found that the first version of this fix slowed pushes on a link of 900 kbit/s by half
+(`core/push_over_a_slow_link_sends_its_blobs_twice`). It counted only its own queue, so a ping waited over 5 s behind the kernel's, and chunks that were arriving were sent again.
+`net.TcpTransportTest.IsSendingUntilThePeersMachineHasEverything` covers that. See also [the tests that depend on the clock](../tests-that-depend-on-the-clock.md).

@@ -80,6 +80,13 @@ void Dialler::disconnect(const Address& to) {
   links_.erase(found);
 }
 
+bool Dialler::is_sending_to(const Address& to) {
+  const auto found = links_.find(to);
+  if (found == links_.end()) return false;
+  Link& link = found->second;
+  return link.backlog > 0 || acknowledged_by_now(link) < link.written;
+}
+
 size_t Dialler::backlog(const Address& to) const {
   const auto found = links_.find(to);
   return found != links_.end() ? found->second.backlog : 0;

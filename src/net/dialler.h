@@ -30,6 +30,7 @@ class Dialler {
   void send(const Address& to, Bytes message);
   void disconnect(const Address& to);
 
+  bool is_sending_to(const Address& to);
   size_t backlog() const { return backlog_; }
   size_t backlog(const Address& to) const;
   const LinkTroubles& troubles() const { return troubles_; }

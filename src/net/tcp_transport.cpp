@@ -54,6 +54,8 @@ void TcpTransport::probe(const Address& to, std::function<void(bool)> done) {
 
 size_t TcpTransport::backlog() const { return dialler_->backlog(); }
 
+bool TcpTransport::is_sending_to(const Address& to) { return dialler_->is_sending_to(to); }
+
 size_t TcpTransport::backlog(const Address& to) const { return dialler_->backlog(to); }
 
 LinkTroubles TcpTransport::troubles() const { return dialler_->troubles(); }

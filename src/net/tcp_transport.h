@@ -46,6 +46,7 @@ class TcpTransport final : public Transport {
   void probe(const Address& to, std::function<void(bool)> done) override;
   size_t backlog() const override;
   size_t backlog(const Address& to) const override;
+  bool is_sending_to(const Address& to) override;
   LinkTroubles troubles() const override;
 
  private:

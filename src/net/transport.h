@@ -57,6 +57,8 @@ class Transport {
   // The bytes that were given to `send` and still take up this node's memory.
   virtual size_t backlog() const = 0;
   virtual size_t backlog(const Address& to) const = 0;
+  // Whether a message to that peer would now wait behind others, here or in the kernel.
+  virtual bool is_sending_to(const Address& to) { return backlog(to) > 0; }
 
   virtual LinkTroubles troubles() const = 0;
 };

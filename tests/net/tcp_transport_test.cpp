@@ -202,6 +202,30 @@ TEST_F(TcpTransportTest, KeepsItsLinkToAPeerThatReadsSlowlyThroughASmallWindow) 
   EXPECT_THAT(small.broken, ElementsAre());
 }
 
+TEST_F(TcpTransportTest, IsSendingUntilThePeersMachineHasEverything) {
+  Acceptor acceptor(runtime.loop(), {"127.0.0.1", 0}, LinkSizes::End{4 << 10, 2 << 10});
+  std::optional<asio::ip::tcp::socket> connection;
+  acceptor.open({[&](asio::ip::tcp::socket socket, const std::string&) {
+    connection.emplace(std::move(socket));
+  }});
+  const Address peer = fmt::format("127.0.0.1:{}", acceptor.port());
+  Bytes buffer(64 * kKilobyte);
+  const auto read_until = [&](const std::function<bool()>& condition) {
+    return run_until(runtime, [&] {
+      if (connection) recv(connection->native_handle(), buffer.data(), buffer.size(), MSG_DONTWAIT);
+      return condition();
+    });
+  };
+  const auto is_idle = [&] { return !sender.transport.is_sending_to(peer); };
+  sender.transport.send(peer, Bytes(128 * kKilobyte));  // A new link gives the kernel little.
+  ASSERT_TRUE(read_until(is_idle));
+  sender.transport.send(peer, Bytes(32 * kKilobyte));
+  ASSERT_TRUE(run_until(runtime, [&] { return sender.transport.backlog(peer) == 0; }));
+  EXPECT_FALSE(is_idle());
+  EXPECT_TRUE(read_until(is_idle));
+  EXPECT_THAT(sender.broken, ElementsAre());
+}
+
 TEST_F(TcpTransportTest, ANodeWhoseTurnsAreLongAcceptsACrowdInAFewOfThem) {
   constexpr size_t kCrowd = 100;
   Node busy(runtime);

@@ -77,7 +77,7 @@ bool Rounds::ping(const Address& worker, Peer& peer, Duration period) {
   const Instant now = runtime_.now();
   // A ping that had to wait behind bulk data would prove nothing.
   if (peer.is_asked || (peer.last_asked && now - *peer.last_asked < period) ||
-      endpoint_.transport().backlog(worker) > 0)
+      endpoint_.transport().is_sending_to(worker))
     return false;
   peer.is_asked = true;
   peer.last_asked = now;
@@ -104,10 +104,13 @@ size_t Rounds::count_silent() const {
   return std::ranges::count_if(peers_, [](const auto& entry) { return entry.second.is_silent; });
 }
 
-bool Rounds::is_cut_off_from(const Address& worker) const {
+bool Rounds::is_silent(const Address& worker) const {
   const auto peer = peers_.find(worker);
-  return peer != peers_.end() && peer->second.is_silent &&
-         runtime_.now() - last_in_touch_ >= kLeastSilence;
+  return peer != peers_.end() && peer->second.is_silent;
+}
+
+bool Rounds::is_cut_off_from(const Address& worker) const {
+  return is_silent(worker) && runtime_.now() - last_in_touch_ >= kLeastSilence;
 }
 
 std::string Rounds::trouble() const {

@@ -28,6 +28,8 @@ class Rounds {
   // Pings a worker out of turn, unless it has just been. Returns false if its last ping failed.
   bool check(const Address& worker);
 
+  // Whether its last ping failed.
+  bool is_silent(const Address& worker) const;
   // Whether the worker is silent, and so many others have been that the fault is probably here.
   bool is_cut_off_from(const Address& worker) const;
   // What has been wrong for some seconds, for people, or an empty string.

@@ -37,7 +37,7 @@ void BlobReader::send(const pb::DownloadRequest& request, const Reply& reply) {
                           [](const Address& one) { return std::pair(is_in_the_store(one), one); });
         std::rotate(sources.begin(),
                     sources.begin() + static_cast<ptrdiff_t>(copy % sources.size()), sources.end());
-        read_from_any(std::move(sources), read, copy > 0, reply);
+        read_from_any(silent_last(std::move(sources)), read, copy > 0, reply);
       });
 }
 
@@ -46,7 +46,7 @@ void BlobReader::load(const pb::BlobRef& blob, const Reply& reply,
   pb::LocateBlob wanted;
   wanted.set_id(blob.id());
   locate(wanted, reply, [this, blob, reply, then](std::vector<Address> sources) {
-    download_blob(context_.endpoint, blob, std::move(sources),
+    download_blob(context_.endpoint, blob, silent_last(std::move(sources)),
                   reply.catching([reply, then](Result<Bytes> result) {
                     if (!result.value) return reply.try_again(result.error);
                     then(std::move(*result.value));
@@ -74,6 +74,12 @@ void BlobReader::locate(const pb::LocateBlob& blob, const Reply& reply, const Wi
         if (region && found.store().empty()) holders_[*region] = sources;
         then(std::move(sources));
       });
+}
+
+std::vector<Address> BlobReader::silent_last(std::vector<Address> sources) const {
+  std::ranges::stable_partition(sources,
+                                [this](const Address& one) { return !context_.is_silent(one); });
+  return sources;
 }
 
 bool BlobReader::is_cut_off_from_all(const std::vector<Address>& sources) const {

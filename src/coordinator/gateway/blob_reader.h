@@ -20,6 +20,7 @@ class BlobReader {
   using WithSources = std::function<void(std::vector<Address>)>;
 
   void locate(const pb::LocateBlob& blob, const Reply& reply, const WithSources& then);
+  std::vector<Address> silent_last(std::vector<Address> sources) const;
   bool is_cut_off_from_all(const std::vector<Address>& sources) const;
   void read_from_any(std::vector<Address> sources, const pb::Request& read, bool follows_damage,
                      const Reply& reply);

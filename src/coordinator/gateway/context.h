@@ -23,7 +23,8 @@ class GatewayContext {
   void ask_leader(pb::GatewayQuery query, const Reply& reply, WithAnswer then);
   // For a call that may rightly take long. It fails early if the worker answers no ping.
   void send_chunk(const Address& worker, pb::Request request, Endpoint::Reply reply);
-  // These two are as in Rounds.
+  // These three are as in Rounds.
+  bool is_silent(const Address& worker) const { return rounds_.is_silent(worker); }
   bool is_cut_off_from(const Address& worker) const { return rounds_.is_cut_off_from(worker); }
   std::string trouble() const { return rounds_.trouble(); }
 

@@ -5,6 +5,7 @@
 #include "coordinator/candidate.h"
 #include "coordinator/recall/stamps.h"
 #include "coordinator/recall/take_back.h"
+#include "support/known_bug.h"
 
 namespace ferry::testing {
 namespace {
@@ -177,6 +178,16 @@ TEST_F(HistoryTest, AChangeFollowsTheRestOfTheTermThatWasBackedUpWhateverTheCloc
     History restored = term(etcd_after({kept}));
     expect_in_order({kept, forgotten, change(restored, after)});
   }
+}
+
+TEST_F(HistoryTest, ItFollowsALaterTermThatWasForgottenThoughItsOwnClockIsBehind) {
+  History first = term();
+  const pb::RecordCopy kept = change(first, 0);
+  History second = term(etcd_after({kept})), restored = term(etcd_after({kept}));
+  const pb::RecordCopy forgotten = change(second, 0), last = change(restored, -kHour);
+  known_bug("wrong-clock-orders-two-histories",
+            order_of({kept, forgotten, last}).newest().serial() == last.serial(),
+            "the forgotten change counts as the later");
 }
 
 TEST_F(HistoryTest, ItDoesSoIfBothAreDated) {

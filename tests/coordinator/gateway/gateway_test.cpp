@@ -69,6 +69,23 @@ TEST_F(GatewayTest, ASilentKeeperCostsHalfASecondEvenBeforeTheLeaderKnows) {
   EXPECT_EQ(answers[0].pixels_size(), 1);
 }
 
+TEST_F(GatewayTest, AHolderOfABlobThatIsKnownToBeSilentIsAskedLast) {
+  const Node other_leader(world, "other leader", [] {
+    pb::Response response;
+    for (const char* holder : {"first", "second"}) response.mutable_gateway()->add_sources(holder);
+    return response;
+  });
+  gateway.set_leader("other leader");
+  first.process.pause();
+  world.run_for(20s);
+  pb::ApiRequest request;
+  request.mutable_download()->set_id(BlobId{}.hex());
+  gateway.handle(request, [this](const pb::ApiResponse& answer) { answers.push_back(answer); });
+  world.run_for(100ms);
+  ASSERT_EQ(answers.size(), 1);
+  EXPECT_EQ(answers[0].status(), pb::ApiResponse::OK);
+}
+
 TEST_F(GatewayTest, KeepersThatAreOnlySlowAreWaitedFor) {
   first.process.pause();
   second.process.pause();
