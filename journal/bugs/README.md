@@ -9,11 +9,13 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
+- [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
+- [After a rewind of etcd, a wrong clock can make a forgotten change undo a later one](wrong-clock-orders-two-histories.md)
 
 ## Fixed: lost data
 
@@ -63,6 +65,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Losses a few seconds apart destroy a scene](last-copies-wait-for-repair.md)
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md)
 - [The last workers left at once if the store was in any trouble, or they were not yet up](last-workers-give-up-on-a-troubled-store.md)
+- [The last workers left with the only copies while the store was down, and they still had notice](last-workers-leave-during-an-outage.md)
 - [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md)
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
 - [A double click removed two snapshots](live-double-click-removes-two.md)
@@ -100,6 +103,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
 - [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
 - [The pages knew lights and jobs by their place in a list](pages-match-by-position.md)
+- [Two passes wrote the same files if their products spelt the frame differently](passes-overwrite-one-another.md)
 - [A queue of frames stopped the handover of last copies](queue-blocks-handover.md)
 - [On nearly full disks the sky of an accepted job was not repaired](queued-sky-is-not-repaired.md)
 - [An acknowledged refinement lost its shot](refine-loses-its-shot.md)
@@ -108,6 +112,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)
 - [`remove NAME --images` took the image of a file of that name](remove-takes-a-files-image.md)
 - [A farm that has been replaced acknowledges pushes and images, which the new one collects](replaced-farm-acknowledges-work.md)
+- [A replaced farm took orders again after an election](replaced-farm-forgets-that-it-was-replaced.md)
 - [A replaced farm deletes the new farm's backups](replaced-farm-removes-backups.md)
 - [An election or a restarting worker held up every handover and repair of images](reports-hold-up-handovers.md)
 - [Workers with notice did not wait for a last one that was restarted by SIGTERM](restart-by-sigterm-loses-regions.md)
@@ -136,6 +141,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [With `--copies 3`, jobs and counts were acknowledged on two disks](third-copy-follows-the-acknowledgement.md)
 - [In a handover to a small disk, tiles took the room of regions](tiles-take-the-room-of-regions.md)
 - [`token issue -o farm.json` replaced a local farm's record](token-issue-replaces-a-local-farms-record.md)
+- [Tasks whose output had a pattern that Ferry does not read all wrote one file](unexpanded-pattern-is-one-file.md)
 - [Workers that no coordinator could reach deposed every leader](unreachable-newcomers-depose-leaders.md)
 - [What a worker put in a former copy of the store counted as stored](worker-puts-in-a-former-copy.md)
 - [On a wrong or empty etcd, removing one scene destroyed the real farm's others](wrong-etcd-deletes-shared-blobs.md)
@@ -403,6 +409,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The queue's rows slide under a resting pointer, so a click changes another job](queue-rows-slide-under-the-pointer.md)
 - [A reader took the end of an earlier push for the end of its own](reader-believes-earlier-push.md)
 - [Readers of two versions of a file took each other's scene, or waited for ever](readers-of-two-versions.md)
+- [`refine` of a sequence ignored the options for its files](refine-drops-options-for-the-file.md)
 - [A backup that had exited 75 was made later, and pinned the store](refused-backup-is-made-later.md)
 - [The page's Regions paints a scene that is safe in the store as "Lost"](regions-paints-a-stored-scene-lost.md)
 - [Controls that only another renderer reads were ignored](renderers-controls-ignored.md)
@@ -416,6 +423,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md)
 - [A metallic UsdPreviewSurface with an opacity below one became an opaque white mirror](see-through-metal-turns-opaque.md)
+- [Sequences and OpenCue jobs mixed two versions after a publish that left the times of files alone](sequence-misses-a-publish.md)
 - [A sequence mixed two versions of an asset that was published meanwhile](sequence-mixes-a-resolvers-versions.md)
 - [A sequence mixes two versions of a stage that is saved meanwhile](sequence-mixes-versions-of-its-source.md)
 - [A sequence read all its images again when one that had keys changed](sequence-rereads-images.md)
@@ -533,6 +541,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [An artist could put her own texture into another's push](forged-summary.md)
 - [Names, folders and wheels were trusted too far](hardening.md)
 - [A page over plain HTTP could give orders through an operator's browser](http-origin.md)
+- [The store of an earlier release stayed open to all if its nodes were started by hand](older-store-stays-open.md)
 - [One artist could use up every name, scene or disk](one-artist-takes-all.md)
 - [An artist could rename and remove another's scene](others-scene.md)
 - [A restore, or an etcd that goes back in time, revives revoked tokens](restore-revives-revoked-token.md)
@@ -713,11 +722,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
+- [`bundle.sh` deleted the old bundle and the new one if the folder's name ended in a slash](bundle-deletes-its-own-draft.md)
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
-- [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [A count fell after etcd had gone back to before a worker joined](count-falls-for-a-forgotten-worker.md)
 - [A cramped farm left a few regions on one copy](cramped-farm-leaves-regions-on-one-copy.md)
 - [A worker in a crash loop made frames ten times slower](crash-loop-slows-frames.md)
@@ -900,6 +909,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Scenes' skies filled a small disk](skies-fill-a-small-disk.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
 - [A slow store let a replaced farm take an order](slow-store-lets-a-replaced-farm-take-an-order.md)
+- [A Slurm job ended if one of its first tasks was lost at the start](slurm-job-ends-if-a-task-is-lost-at-its-start.md)
 - [One small disk made a full farm refuse a push for good](small-disk-makes-a-full-farm-exit-2.md)
 - [Two sound volumes were refused](sound-fields-refused.md)
 - [A shot with 24.0, and a pbrt file with old Mac line ends, were refused](sound-text-refused.md)
