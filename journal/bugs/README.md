@@ -104,6 +104,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
 - [The pages knew lights and jobs by their place in a list](pages-match-by-position.md)
 - [Two passes wrote the same files if their products spelt the frame differently](passes-overwrite-one-another.md)
+- [A paused sequence was lost when etcd went back in time](paused-sequence-is-lost-in-a-rewind.md)
+- [After a rewind of etcd, a sequence's own progress outweighed what people had done to it](progress-outweighs-a-forgotten-change.md)
 - [A queue of frames stopped the handover of last copies](queue-blocks-handover.md)
 - [On nearly full disks the sky of an accepted job was not repaired](queued-sky-is-not-repaired.md)
 - [An acknowledged refinement lost its shot](refine-loses-its-shot.md)

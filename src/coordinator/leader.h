@@ -75,7 +75,7 @@ class Leader {
   SequenceBoard sequences_;
   Revocations revocations_;
   Inheritance inheritance_;
-  Renewal renewal_{context_, library_, board_, revocations_};
+  Renewal renewal_{context_, library_, board_, sequences_, revocations_};
   SceneShelf shelf_{context_, membership_, directory_, library_};
   PutCheck put_check_{context_, membership_};
   StoreKeeper store_keeper_;

@@ -32,6 +32,8 @@ class History {
     election_.write(std::move(writes), std::move(done));
   }
 
+  // Returns a serial that no change has. A write must follow at once, to record that it is taken.
+  uint64_t next_serial();
   // The change that has it may be yet to commit.
   uint64_t last_serial() const;
   bool has(uint64_t serial) const { return has(record_, serial); }
@@ -64,7 +66,6 @@ class History {
 
   uint64_t time_of_day(double correction) const;
   bool has_leapt(const RunStart& start, uint64_t time) const;
-  uint64_t next_serial();
 
   Runtime& runtime_;
   Election& election_;

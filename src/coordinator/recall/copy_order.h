@@ -19,6 +19,8 @@ class CopyOrder {
   bool is_later(const pb::RecordCopy& one, const pb::RecordCopy& other) const;
   // At least one copy must have been added.
   const pb::RecordCopy& newest() const;
+  // Its values are the last copy of each run of serials.
+  const auto& last_of_runs() const { return last_of_runs_; }
 
  private:
   using Rank = std::pair<uint64_t, uint64_t>;  // The latest time that it can have, and its serial.

@@ -5,6 +5,7 @@ namespace {
 
 // More would push too many jobs' copies out.
 constexpr uint64_t kMostSceneBytes = 8 * kMegabyte;
+constexpr uint64_t kMostReelBytes = 16 * kMegabyte;
 
 }  // namespace
 
@@ -15,6 +16,7 @@ void Renewal::review() {
   period_ = period;
   renew_scenes();
   renew_jobs();
+  renew_sequences();
   revocations_.restate();
 }
 
@@ -53,6 +55,35 @@ void Renewal::renew_jobs() {
       const auto found = board_.jobs().find(number);
       if (found != board_.jobs().end() && !context_.may_lack_records) found->second.restate();
     });
+  }
+}
+
+// Each sequence has an equal share, so that a long one crowds out no other. Its next frames come
+// first.
+void Renewal::renew_sequences() {
+  const auto renew = [this](uint32_t number, const std::function<void(Sequence&)>& write) {
+    context_.election.write_at_leisure([this, number, write] {
+      Sequence* sequence = sequences_.find(number);
+      if (sequence != nullptr && !context_.may_lack_records) write(*sequence);
+    });
+  };
+  std::multimap<uint64_t, const Sequence*> by_size;
+  for (const auto& [number, sequence] : sequences_.all()) {
+    if (sequence.is_ending()) continue;
+    uint64_t bytes = 0;
+    for (const auto& entry : sequence.reels()) bytes += entry.second.ByteSizeLong();
+    by_size.emplace(bytes, &sequence);
+  }
+  uint64_t room = kMostReelBytes;
+  for (size_t left = by_size.size(); const auto& [size, sequence] : by_size) {
+    const uint64_t end_of_share = room - room / left--;
+    for (const auto& [first, reel] : sequence->reels()) {
+      if (sequence->is_done_with(reel) && sequence->record().is_spent()) continue;
+      if (room - end_of_share < reel.ByteSizeLong()) break;
+      room -= reel.ByteSizeLong();
+      renew(sequence->number(), [first = first](Sequence& one) { one.restate_reel(first); });
+    }
+    renew(sequence->number(), [](Sequence& one) { one.save(); });
   }
 }
 

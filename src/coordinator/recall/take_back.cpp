@@ -4,6 +4,7 @@
 #include "coordinator/recall/stamps.h"
 #include "coordinator/scenes/name_table.h"
 #include "coordinator/scenes/scene_changes.h"
+#include "coordinator/sequences/merged_sequence.h"
 #include "coordinator/sequences/recorded_sequence.h"
 #include "coordinator/stored/revocations.h"
 
@@ -45,7 +46,8 @@ class Mender {
       needed_scenes_.insert(HeldScene::kPrefix + job.scene());
     for_each_forgotten(RecordedSequence::kReelPrefix, &Mender::replace);
     for_each_forgotten(FrameDigests::kPrefix, &Mender::replace);
-    for_each_forgotten(RecordedSequence::kPrefix, &Mender::replace);
+    for_each_forgotten(RecordedSequence::kPrefix, &Mender::restore_or_erase);
+    merge_sequences();
     for (const auto& reel : parse_records<pb::ReelRecord>(entries_, RecordedSequence::kReelPrefix))
       needed_scenes_.insert(HeldScene::kPrefix + reel.needs().scene());
     const NameTable names(entries_);
@@ -106,6 +108,29 @@ class Mender {
 
   void erase_scene(const pb::RecordCopy& copy) {
     if (!copy.has_value() && !needed_scenes_.contains(copy.key())) replace(copy);
+  }
+
+  void restore_or_erase(const pb::RecordCopy& copy) {
+    if (!copy.has_value() || !entries_.contains(copy.key())) replace(copy);
+  }
+
+  // The end of each frame is a change too, so the newest copy may lack what people did before it.
+  void merge_sequences() {
+    for (const auto& known :
+         parse_records<pb::SequenceRecord>(entries_, RecordedSequence::kPrefix)) {
+      const std::string key = RecordedSequence::record_key(known.number());
+      if (!gathering_.copies.contains(key)) continue;
+      pb::SequenceRecord merged = known;
+      for (const auto& [run, copy] : gathering_.copies.at(key).last_of_runs()) {
+        const auto forgotten = parsed<pb::SequenceRecord>(copy.value());
+        if (!History::has(history_, copy.serial()) && forgotten.number() == known.number() &&
+            forgotten.request_key() == known.request_key())
+          merged = merged_sequence(merged, forgotten);
+      }
+      if (merged.ending() != known.ending()) merged.set_ended_by(clock_.reading());
+      if (const std::string text = merged.SerializeAsString(); text != entries_.at(key))
+        write({{key, text}});
+    }
   }
 
   void mend_job(const pb::RecordCopy& copy) {

@@ -39,8 +39,13 @@ void FrameDigests::load(uint32_t first, std::span<const uint64_t> digests) {
 void FrameDigests::record(uint32_t sequence, uint32_t first, std::span<const uint64_t> digests,
                           Election::Writes& writes) {
   load(first, digests);
-  for (size_t start = first - first % kDigestsInARecord; start < first + digests.size();
-       start += kDigestsInARecord) {
+  restate(sequence, first, digests.size(), writes);
+}
+
+void FrameDigests::restate(uint32_t sequence, uint32_t first, size_t count,
+                           Election::Writes& writes) const {
+  const size_t end = std::min(first + count, size());
+  for (size_t start = first - first % kDigestsInARecord; start < end; start += kDigestsInARecord) {
     const auto run =
         std::span(digests_).subspan(start, std::min(kDigestsInARecord, size() - start));
     pb::DigestRecord record;

@@ -26,6 +26,8 @@ class FrameDigests {
   // The same for new ones, whose records it adds to `writes`.
   void record(uint32_t sequence, uint32_t first, std::span<const uint64_t> digests,
               Election::Writes& writes);
+  // Adds to `writes` the records that have those frames' digests.
+  void restate(uint32_t sequence, uint32_t first, size_t count, Election::Writes& writes) const;
   void erase_records(uint32_t sequence, History& history) const;
 
  private:

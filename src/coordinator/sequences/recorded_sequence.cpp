@@ -51,6 +51,7 @@ void RecordedSequence::add(pb::ReelRecord reel) {
 
 void RecordedSequence::change(const pb::JobChange& change) {
   if (is_ending() || !apply_change(change, intended_)) return;
+  intended_.set_changed_in(context_.leader.history.next_serial());
   save();
 }
 
@@ -84,6 +85,14 @@ void RecordedSequence::save(Election::Writes writes, Runtime::Task on_commit) {
         on_commit();
         context_.on_news();
       }));
+}
+
+void RecordedSequence::restate_reel(uint32_t first) {
+  const auto reel = reels_.find(first);
+  if (reel == reels_.end()) return;
+  Election::Writes writes = {{reel_key(reel->second), reel->second.SerializeAsString()}};
+  digests_.restate(number(), first, reel->second.count(), writes);
+  context_.leader.history.write(std::move(writes));
 }
 
 const pb::ReelRecord* RecordedSequence::reel_with(uint32_t place) const {

@@ -65,6 +65,8 @@ class RecordedSequence {
   void spend();
   void save(
       Election::Writes writes = {}, Runtime::Task on_commit = [] {});
+  // Writes again the reel that begins at that place, if it is still kept, and its frames' digests.
+  void restate_reel(uint32_t first);
 
  protected:
   RecordedSequence(SequenceContext& context, const pb::SequenceRecord& record, bool is_recorded);

@@ -78,6 +78,11 @@ void Sequence::review(Allowance& allowance, std::span<const Sequence* const> ear
   }
   drop_reels();
   if (is_ending()) return;
+  // Two histories that were merged may each have finished the frames that the other had not.
+  if (begun_ == total_ && in_hand_.empty()) {
+    return end(intended_.failed().empty() ? pb::JobRecord::DONE : pb::JobRecord::FAILED,
+               std::string(intended_.failure()));
+  }
   const LeaderContext& leader = context_.leader;
   if (count_finished() < intended_.sent()) hear_its_client();  // That may be waiting for room.
   if (!is_acknowledged() && leader.runtime.now() - last_heard_ >= leader.options.keep_unused)
