@@ -141,6 +141,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Tasks whose output had a pattern that Ferry does not read all wrote one file](unexpanded-pattern-is-one-file.md)
 - [Workers that no coordinator could reach deposed every leader](unreachable-newcomers-depose-leaders.md)
 - [What a worker put in a former copy of the store counted as stored](worker-puts-in-a-former-copy.md)
+- [Workers with notice left with every last copy just before their replacements came](workers-miss-a-late-heir.md)
 - [On a wrong or empty etcd, removing one scene destroyed the real farm's others](wrong-etcd-deletes-shared-blobs.md)
 - [A wrong `--vouch`, or an old disk in a studio's own etcd, forgot jobs](wrong-vouch-forgets-jobs.md)
 

@@ -14,6 +14,6 @@
 
 **Cost.** If workers are stopped one after another, the last takes its whole notice. SIGINT ends it at once.
 
-**What remains.** If every worker has notice at the same moment, all end at once, with their disks as they are. No handover can help there: SIGTERM does not say which of them will come back, so there is nobody to choose as the heir.
+**Since then,** workers on a farm with no store [always wait](workers-miss-a-late-heir.md), so the ten minutes and the second test are gone.
 
 **Attempts to break it.** An independent tester of handovers and workers tried the fixes of that area together, not this one alone. That found [a notice as a worker starts](notice-at-start.md).

@@ -168,11 +168,31 @@ TEST_F(Departures, NoticesThatComeOneByOneLoseNothingThoughTheLeaderDies) {
   EXPECT_GE(fewest_at_a_departure_, 1);
 }
 
-TEST_F(Departures, NoWorkerWaitsIfItGoesAloneOrIfAllGo) {
+TEST_F(Departures, NoWorkerWaitsIfItGoesAlone) {
   give_notice(worker(5));
   EXPECT_TRUE(run_until([&] { return workers().size() == 5; }, 1s));
+}
+
+TEST_F(Departures, IfAllGoTheyWaitForTheWorkersThatReplaceThem) {
   for (Machine* machine : workers()) give_notice(*machine);
-  EXPECT_TRUE(run_until([&] { return workers().empty(); }, 1s));
+  run_for(10s);
+  ASSERT_EQ(workers().size(), 6U);
+  for (int count = 0; count < 2; ++count) farm_.start(farm_.add(Machine::Role::kWorker));
+  EXPECT_TRUE(run_until([&] { return workers().size() == 2; }, 15s));
+  EXPECT_GE(fewest_at_a_departure_, 1);
+  EXPECT_TRUE(finishes(order(), 60s));
+}
+
+TEST_F(Departures, SoTheyDoInMidFrame) {
+  const Artist& artist = order();
+  ASSERT_TRUE(
+      run_until([&] { return job_.job() == orders_.back().job && job_.progress() > 0; }, 30s));
+  for (Machine* machine : workers()) give_notice(*machine);
+  run_for(2s);
+  ASSERT_EQ(workers().size(), 6U);
+  for (int count = 0; count < 2; ++count) farm_.start(farm_.add(Machine::Role::kWorker));
+  EXPECT_TRUE(run_until([&] { return workers().size() == 2; }, 23s));
+  EXPECT_TRUE(finishes(artist, 60s));
 }
 
 TEST_F(Departures, TheDeadAreForgottenButNeverDownToTwo) {

@@ -23,7 +23,7 @@ struct Member {
   bool said_goodbye = false;
   bool has_notice =
       false;  // It is about to be stopped, whether or not it has handed anything over.
-  bool is_released = false;   // It has notice, and no worker could inherit: the farm is stopping.
+  bool is_released = false;   // It has notice, and only the store can inherit from it.
   bool is_given_up = false;   // Its copies are to be made again elsewhere.
   bool was_ever_led = false;  // A plan of some leader has reached this process.
   std::optional<Instant>

@@ -52,12 +52,11 @@ void Membership::set_hindered(const std::map<WorkerNumber, std::string>& workers
 }
 
 // A full disk may soon have room, and a worker that was stopped may be restarting, like one that
-// was killed. With a store there is little to inherit, and a farm may be scaled to nothing.
+// was killed.
 bool Membership::may_inherit_soon(const Member& member) const {
   if (member.is_released || (member.has_notice && detector_.seems_to_run(member))) return false;
   return (member.is_up() && !member.has_notice) ||
-         is_briefly_down(static_cast<WorkerNumber>(member.record.number()),
-                         has_a_store() ? kRepairDelay : kBootingTime);
+         is_briefly_down(static_cast<WorkerNumber>(member.record.number()));
 }
 
 // They must be few, and the rest must have the memory for the largest scene.
@@ -92,7 +91,9 @@ bool Membership::judge_all() {
     if (!member.is_straggler) speeds_.forget(static_cast<WorkerNumber>(member.record.number()));
   }
   farm.silence_limit = kMostSilence;
+  // A new worker may come at any moment. Only a farm with a store has no need to wait for one.
   farm.has_an_heir =
+      !has_a_store() ||
       std::ranges::any_of(members_, std::bind_front(&Membership::may_inherit_soon, this));
   farm.spares_the_draining = has_drains && !needs_the_draining_ && can_spare([&](WorkerNumber one) {
                                return members_[one].record.draining();
@@ -113,7 +114,6 @@ bool Membership::judge_all() {
     if (std::pair(listed == Standing::kLeaving, member.is_released) != before ||
         (member.is_released && context_.store.link().cannot_list()))
       begin_departure(member);
-    if (member.is_released && !has_a_store()) member.needed_for = "";
   }
   return has_changed;
 }

@@ -121,11 +121,11 @@ class Membership {
   // without it for now.
   const std::vector<WorkerNumber>& leaving() const { return leaving_; }
   // Whether the worker waits for the Drainer's word that it may go. One that is leaving does. So
-  // does one that is released, if there is a store: even one that is down may be back within the
-  // notice, and have lost something.
+  // does one that is released, for the store: even one that is down may be back within the notice,
+  // and have lost something.
   bool is_departing(WorkerNumber worker) const {
     return standing(worker) == Standing::kLeaving ||
-           (members_[worker].is_released && is_up(worker) && has_a_store());
+           (members_[worker].is_released && is_up(worker));
   }
   std::vector<WorkerNumber> departing() const;
   // Whether the farm could do without these workers: two must remain, in two domains if it had two.

@@ -17,15 +17,16 @@ TEST(Succession, AWorkerWithNoticeWhoseDiskHangsIsNotSentAway) {
   EXPECT_FALSE(workers.get()[0].may_go());
   for (const WorkerNumber worker : {1, 2}) workers.heartbeat(worker).set_has_notice(true);
   workers.run_for(200ms);
-  EXPECT_TRUE(workers.get()[0].may_go());
+  EXPECT_FALSE(workers.get()[0].may_go());
 }
 
-TEST(Succession, NobodyWaitsForAWorkerThatWentWithTheWholeFarm) {
+TEST(Succession, WithoutAStoreWorkersAreLeavingThoughNoneStays) {
   TestMembership workers({"a", "b"});
   for (const WorkerNumber worker : {0, 1}) workers.heartbeat(worker).set_has_notice(true);
   workers.run_for(200ms);
   workers.stop(0);
-  EXPECT_TRUE(workers.get()[1].may_go());
+  EXPECT_EQ(workers.get().standing(1), Standing::kLeaving);
+  EXPECT_FALSE(workers.get()[1].may_go());
 }
 
 TEST(Succession, ANewLeaderKeepsANameForTheProcessThatHadIt) {
