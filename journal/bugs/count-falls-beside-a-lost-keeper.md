@@ -18,7 +18,7 @@ an etcd that has forgotten only counts leaves no sign. To wait for ever would st
 That left a count to fall if no other worker could take a copy in those 5 s (K4 in the list of known bugs at 0452dc73). Now, after 3 s, a leader that knows that etcd has gone back records those states with their one copy,
 and answers once that has committed. A recorded count with one copy is what the loss of a keeper leaves anyway, and it is repaired in the same way.
 **What stays open** is an etcd that has forgotten nothing but counts: its snapshot was taken in mid-frame, and nobody submitted, changed or ended a job afterwards. That leaves no sign.
-The first version of the fix needed no sign, and passed that case too. But with a sound etcd it showed counts that only one disk had ever had, which breaks the promise next to this one.
+The first version of the fix needed no sign, and passed that case too. But with a sound etcd it showed counts that only one disk had ever had (seed 1167 of the mixed faults caught it), which breaks the promise next to this one.
 A serial for each write of counts would be a sign, but every worker would then sync its mark once a second during every frame. That was not built.
 Two other ways lost. To refuse that job's status until it has copies would hide the farm from its operator just when disks are full. To show the count without recording it would leave previews behind their counts.
 
