@@ -38,7 +38,7 @@ A reel has a stand-in `JobRecord`. So the store of shots, the holds on blobs, ba
 | **The client's own code, on threads in the leader's process** | Every file has the code of `ferry wait`, and whatever that learns later | The simulator has a stand-in for it, which fetches through the real gateway and checks each file against the reference |
 
 A leader may be frozen between its last question to etcd and its rename. Each look and each write therefore removes the other drafts of that file, so a late rename finds nothing. The same step clears away a killed writer's draft.
-It costs two listings of the folder for each frame. A bucket has no such fence.
+It cost two listings of the folder for each frame, and a bucket had no such fence. [one-last-writer.md](one-last-writer.md) changed both.
 
 Every folder is opened from the one above with `O_NOFOLLOW`, and links inside the outputs are refused too. `openat2` could allow those, but needs Linux 5.6, and some sandboxes lack it.
 
@@ -90,8 +90,6 @@ Three costs of a long queue were looked at with this work.
 ## What is left
 
 - An unchanged frame of an animated stage is still read and baked, since only the bake gives its scene's id.
-- A sequence of PNGs in a bucket is always traced again. The object's metadata could hold the hallmark.
 - The `--ocio` options are refused, since the leader would have to run a studio's config.
-- Coordinators that are given different `--outputs` are not noticed.
 - The history checker has no client that sends sequences.
 - The workers' copy of a paused sequence's record is not renewed, so after very many other jobs it may not come back if etcd as a whole goes back in time.

@@ -74,6 +74,7 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   election_ =
       std::make_unique<Election>(options_, runtime, metadata, transport, std::move(on_vote));
   announce_store(options_, runtime, metadata);
+  announce_outputs(options_, runtime, metadata);
 }
 
 Coordinator::~Coordinator() = default;
@@ -104,7 +105,7 @@ void Coordinator::lead(Election::Entries entries) {
     term_of_gathering_ = election_->term() + 1;
     election_->start_over();
   };
-  leader_ = std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_,
+  leader_ = std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, metadata_,
                                      store_->watched_link(), entries, start_over);
   const std::string& present = leader_->store_location();
   if (!options_.store.empty() && options_.store != present) {
@@ -149,6 +150,7 @@ pb::ApiResponse Coordinator::describe_self() const {
   info.set_term(election_->term());
   info.set_elections_won(elections_won_);
   info.set_store(options_.store);
+  info.set_outputs(options_.outputs_location);
   info.set_copies(options_.copies);
   info.set_store_trouble(store_->trouble());
   if (const std::string trouble = rounds_->trouble(); !trouble.empty())

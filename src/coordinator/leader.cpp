@@ -66,8 +66,8 @@ std::string describe_wait(const std::vector<WorkerNumber>& workers, const Member
 }  // namespace
 
 Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-               Election& election, StoreLink& store, const Election::Entries& entries,
-               std::function<void(Gathering)> on_gathered)
+               Election& election, Metadata& metadata, StoreLink& store,
+               const Election::Entries& entries, std::function<void(Gathering)> on_gathered)
     : context_{options,
                runtime,
                endpoint,
@@ -104,6 +104,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
   Election::Writes farm = {{FarmState::kKey, context_.farm.serialized()}};
   context_.numbers.record_the_early(farm);
   context_.history.write(std::move(farm), [this] { farm_recorded_ = true; });
+  outputs_choice_.emplace(context_, metadata, entries);
   runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
 }
 

@@ -10,6 +10,7 @@
 #include "coordinator/recall/renewal.h"
 #include "coordinator/scenes/rollback_detector.h"
 #include "coordinator/scenes/scene_shelf.h"
+#include "coordinator/sequences/outputs_choice.h"
 #include "coordinator/stored/store_keeper.h"
 
 namespace ferry {
@@ -20,7 +21,7 @@ namespace ferry {
 class Leader {
  public:
   Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-         Election& election, StoreLink& store, const Election::Entries& entries,
+         Election& election, Metadata& metadata, StoreLink& store, const Election::Entries& entries,
          std::function<void(Gathering)> on_gathered);
 
   // Whether the worker follows another leader of this farm, whose term is no older than this one's.
@@ -86,6 +87,8 @@ class Leader {
   BackupApi backups_{context_,      directory_,    library_, board_,
                      backup_maker_, backup_check_, takeover_};
   GatewayApi gateways_{context_, membership_, directory_, library_, board_, api_.bakes()};
+
+  std::optional<OutputsChoice> outputs_choice_;  // It writes the farm's record, so it comes last.
 
   bool is_loaded_ = false;  // Heartbeats are ignored until all the jobs are loaded.
   // Until the workers have had time to report, it neither plans nor answers. Nor does it while it

@@ -40,6 +40,24 @@ std::string md5(ByteView bytes) {
   return {};
 }
 
+std::pair<Bits256, std::string> sha256_and_md5(const std::function<ByteView()>& next) {
+  const auto strong = owned(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  const auto weak = owned(EVP_MD_CTX_new(), EVP_MD_CTX_free);
+  checked(EVP_DigestInit(strong.get(), EVP_sha256()));
+  const bool has_md5 = EVP_DigestInit(weak.get(), EVP_md5()) == 1;
+  ERR_clear_error();
+  for (ByteView piece = next(); !piece.empty(); piece = next()) {
+    checked(EVP_DigestUpdate(strong.get(), piece.data(), piece.size()));
+    if (has_md5) checked(EVP_DigestUpdate(weak.get(), piece.data(), piece.size()));
+  }
+  Bits256 first;
+  checked(EVP_DigestFinal(strong.get(), first.data(), nullptr));
+  if (!has_md5) return {first, ""};
+  std::array<uint8_t, 16> second{};
+  checked(EVP_DigestFinal(weak.get(), second.data(), nullptr));
+  return {first, std::string(text_of(second))};
+}
+
 bool same_secret(const Bits256& a, const Bits256& b) {
   return CRYPTO_memcmp(a.data(), b.data(), a.size()) == 0;
 }

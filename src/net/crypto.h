@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -17,6 +18,8 @@ Bits256 sha256(ByteView bytes);
 Bits256 hmac_sha256(ByteView key, ByteView bytes);
 // Returns the digest's 16 bytes, or none where the system's policy forbids MD5.
 std::string md5(ByteView bytes);
+// Both of those, for bytes that come in pieces. `next` returns an empty piece at the end.
+std::pair<Bits256, std::string> sha256_and_md5(const std::function<ByteView()>& next);
 // Compares in constant time.
 bool same_secret(const Bits256& a, const Bits256& b);
 

@@ -1,5 +1,7 @@
 #include "protocol/outputs.h"
 
+#include <algorithm>
+#include <charconv>
 #include <filesystem>
 
 #include "base/error.h"
@@ -66,8 +68,74 @@ std::vector<int> check_sequence_order(const pb::SequenceOrder& order) {
   return frames;
 }
 
+// Windows, and some servers of buckets, divide a path at a backslash. Windows also drops the dots
+// and spaces at the end of a name.
+void check_is_plain_path(const std::string& path) {
+  check_output_path(path, path);
+  if (path.find('\\') != path.npos)
+    throw BadInput("{}: a path under the farm's outputs has no backslash; use '/'", path);
+  for (const std::filesystem::path& part : std::filesystem::path(path).lexically_normal()) {
+    if (part.native().find_first_not_of(". ") == std::string::npos)
+      throw BadInput("{}: a name must have more than dots and spaces", path);
+    if (without_case(part).starts_with(kDraftsPrefix))
+      throw BadInput("{}: names that begin with '{}' are the farm's own", path, kDraftsPrefix);
+  }
+}
+
 std::string output_path(const pb::SequenceOrder& order, int frame) {
   return std::filesystem::path(FramePattern(order.write()).at(frame)).lexically_normal();
+}
+
+std::string without_case(std::string path) {
+  for (char& letter : path) {
+    if (letter >= 'A' && letter <= 'Z') letter += 'a' - 'A';
+  }
+  return path;
+}
+
+// The paths of frames -2 and 1 differ at both ends of every number.
+OutputPaths::OutputPaths(const std::string& pattern)
+    : pattern_(std::filesystem::path(pattern).lexically_normal().native()) {
+  const std::string one = without_case(at(1));
+  const std::string other = without_case(at(-2));
+  head_.assign(one.begin(), std::ranges::mismatch(one, other).in1);
+  tail_.assign(std::mismatch(one.rbegin(), one.rend(), other.rbegin(), other.rend()).first.base(),
+               one.end());
+}
+
+bool OutputPaths::may_have(std::string_view path) const {
+  return path.starts_with(head_) && path.ends_with(tail_);
+}
+
+// The pattern may have digits of its own after the number, so each length of that is tried.
+std::optional<uint32_t> OutputPaths::place_of(std::string_view path,
+                                              std::span<const int> frames) const {
+  if (frames.empty() || !may_have(path)) return std::nullopt;
+  if (!pattern_.has_place()) return path == head_ ? std::optional(0U) : std::nullopt;
+  const std::string_view rest = path.substr(head_.size());
+  const size_t longest = std::min(rest.find_first_not_of("0123456789", 1), rest.size());
+  for (size_t length = 1; length <= longest; ++length) {
+    int frame = 0;
+    if (std::from_chars(rest.data(), rest.data() + length, frame).ec != std::errc()) continue;
+    const auto found = std::ranges::lower_bound(frames, frame);
+    if (found != frames.end() && *found == frame && without_case(at(frame)) == path)
+      return static_cast<uint32_t>(found - frames.begin());
+  }
+  return std::nullopt;
+}
+
+std::string OutputPaths::shared_with(std::span<const int> frames, const OutputPaths& other,
+                                     std::span<const int> other_frames) const {
+  if ((!head_.starts_with(other.head_) && !other.head_.starts_with(head_)) ||
+      (!tail_.ends_with(other.tail_) && !other.tail_.ends_with(tail_)))
+    return "";
+  if (frames.size() > other_frames.size()) return other.shared_with(other_frames, *this, frames);
+  for (const int frame : frames) {
+    std::string path = at(frame);
+    const std::optional<uint32_t> place = other.place_of(without_case(path), other_frames);
+    if (place && other.at(other_frames[*place]) == path) return path;
+  }
+  return "";
 }
 
 }  // namespace ferry

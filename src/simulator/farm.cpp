@@ -93,7 +93,10 @@ void Farm::start(Machine& machine) {
       options.pilot_width = 2 * kTileSide + 8;
       options.pilots_small_frames = true;
     }
-    if (outputs) options.outputs = std::make_shared<SimulatedOutputs>(*outputs, node);
+    if (outputs) {
+      options.outputs_location = "outputs";
+      options.outputs = std::make_shared<SimulatedOutputs>(*outputs, node);
+    }
     configure(options);
     node.coordinator.emplace(std::move(options), node.process, node.transport, node.metadata);
     // Some invariants hold only among workers that keep to the protocol.

@@ -13,7 +13,8 @@ struct SimulatedOutputs::Writing {
   uint64_t pixels = 0;
 };
 
-void SimulatedOutputs::inspect(pb::SequenceOrder /*order*/, Done done) {
+void SimulatedOutputs::inspect(Target /*first*/, pb::SequenceOrder /*order*/, Duration /*time*/,
+                               Done done) {
   node_.process.after(1ms, [done] { done({}); });
 }
 

@@ -32,9 +32,8 @@ class SimulatedOutputs final : public Outputs {
  public:
   SimulatedOutputs(OutputFolder& folder, Machine::Running& node) : folder_(folder), node_(node) {}
 
-  const std::string& location() const override { return location_; }
   bool can_denoise() const override { return false; }
-  void inspect(pb::SequenceOrder order, Done done) override;
+  void inspect(Target first, pb::SequenceOrder order, Duration time, Done done) override;
   void look_for(Target target, Done done) override;
   void write(uint32_t job, Target target, Done done) override;
 
@@ -46,7 +45,6 @@ class SimulatedOutputs final : public Outputs {
   void fetch(const std::shared_ptr<Writing>& writing, uint32_t first_tile);
   void commit(const std::shared_ptr<Writing>& writing);
 
-  const std::string location_ = "outputs";
   OutputFolder& folder_;
   Machine::Running& node_;
 };

@@ -176,8 +176,8 @@ void run_coordinator(const CoordinatorCommand& command) {
                              .open_store = std::bind_front(open_object_store, std::ref(runtime))};
   if (security)
     options.pool_revocations = std::bind_front(&TokenCache::pool_revocations, security->tokens);
-  const auto writer =
-      command.outputs.empty() ? nullptr : std::make_shared<FrameWriter>(runtime, command.outputs);
+  const auto writer = std::make_shared<FrameWriter>(runtime);
+  options.outputs_location = command.outputs;
   options.outputs = writer;
   Coordinator coordinator(options, runtime, transport, metadata);
   CoordinatorRegistry registry(options, runtime, metadata);
@@ -224,7 +224,7 @@ void run_coordinator(const CoordinatorCommand& command) {
       return "";
     };
   }
-  if (writer) writer->connect(handle);
+  writer->connect(handle);
   const HttpServer server(command.http, security, handle);
   const std::jthread rotation =
       command.logs.empty() ? std::jthread() : keep_rotating_logs(command.logs);

@@ -170,6 +170,17 @@ void check_agreement(const pb::CoordinatorInfo& standby, const pb::CoordinatorIn
   }
 }
 
+void check_outputs(const pb::CoordinatorInfo& coordinator, const pb::FarmInfo& farm,
+                   Findings& findings) {
+  if (coordinator.outputs().empty() || coordinator.outputs() == farm.outputs()) return;
+  findings.problem(
+      "coordinators",
+      fmt::format("{} has the --outputs {}, and the farm's are {}", coordinator.name(),
+                  coordinator.outputs(), farm.outputs().empty() ? "none" : farm.outputs()),
+      "Give every coordinator the same, and restart those that had another. The farm "
+      "moves its outputs once the leader and a second coordinator have the new place");
+}
+
 void check_etcd(const pb::CoordinatorInfo& witness, Findings& findings) {
   const auto up = std::ranges::count_if(witness.etcd(), &pb::EtcdMemberInfo::up);
   const bool is_refused = check_refusals(witness, findings);
@@ -543,6 +554,7 @@ Findings check_farm(const std::vector<Visit>& visits) {
     if (!visit.info) continue;
     check_fitness(*visit.info, *leader, findings);
     if (&*visit.info != leader) check_agreement(*visit.info, *leader, findings);
+    check_outputs(*visit.info, leader->farm(), findings);
   }
   check_workers(leader->farm(), findings);
   check_twins(*leader, findings);

@@ -186,7 +186,7 @@ void add_outputs_option(CLI::App& command, std::function<void(const std::string&
   };
   add_parsed_option(command, "--outputs", parse,
                     "Where the farm may write the frames of sequences: a folder that every "
-                    "coordinator has, or an S3 bucket. Any artist may replace any image there")
+                    "coordinator has, or an S3 bucket. The farm remembers it")
       ->type_name("DIR|s3://BUCKET[/PREFIX]");
 }
 

@@ -6,7 +6,7 @@
 #include "client/finishing/denoiser.h"
 #include "client/finishing/farm_denoiser.h"
 #include "client/jobs.h"
-#include "client/outputs/hallmark.h"
+#include "client/outputs/output_file.h"
 #include "render/image/deep_image.h"
 #include "render/image/exr.h"
 #include "render/image/image_output.h"
@@ -35,7 +35,10 @@ std::optional<Outputs::Target> deep_target_beside(const Outputs::Target& target)
   const std::string path = deep_name_beside(target.path);
   if (path.empty() || !parse_recorded_shot(target.bare_shot, "its shot").aovs.deep)
     return std::nullopt;
-  return Outputs::Target{path, BlobId::of(bytes_of("deep " + target.recipe.hex()))};
+  return Outputs::Target{.writer = target.writer,
+                         .path = path,
+                         .recipe = BlobId::of(bytes_of("deep " + target.recipe.hex())),
+                         .abandoned = target.abandoned};
 }
 
 // The workers denoise the image if they can. `one_whole_image` bounds the process's memory.
@@ -57,7 +60,7 @@ void make_image_file(FarmClient& farm, const pb::JobInfo& job, const Outputs::Ta
   ImageAssembler::Outputs outputs{.final_exr = streams && !workers ? draft.string() : "",
                                   .deep_exr = deep_draft,
                                   .keeps_image = !streams && !workers};
-  outputs.attributes[kHallmarkAttribute] = blank_hallmark(target.recipe);
+  outputs.attributes[kHallmarkAttribute] = Hallmark::blank(target);
   ImageAssembler assembler(farm, job, outputs);
   const auto fetch_plain = [&] {
     fetch_all_tiles(farm, job, assembler);
@@ -87,12 +90,15 @@ void make_image_file(FarmClient& farm, const pb::JobInfo& job, const Outputs::Ta
 
 }  // namespace
 
-FrameWriter::FrameWriter(AsioRuntime& runtime, std::string location)
-    : runtime_(runtime),
-      location_(std::move(location)),
-      can_denoise_(Denoiser::is_installed()),
-      place_(location_.starts_with('/') ? open_output_folder(location_)
-                                        : open_output_bucket(location_)) {}
+FrameWriter::FrameWriter(AsioRuntime& runtime)
+    : runtime_(runtime), can_denoise_(Denoiser::is_installed()) {}
+
+OutputPlace& FrameWriter::place_at(const std::string& location) {
+  std::unique_ptr<OutputPlace>& place = places_[location];
+  if (!place)
+    place = location.starts_with('/') ? open_output_folder(location) : open_output_bucket(location);
+  return *place;
+}
 
 pb::ApiResponse FrameWriter::ask(const pb::ApiRequest& request) const {
   const auto answer = std::make_shared<std::promise<pb::ApiResponse>>();
@@ -109,6 +115,8 @@ void FrameWriter::start(std::function<Answer()> work, Done done, Answer if_busy)
     Answer answer;
     try {
       answer = work();
+    } catch (const ForbiddenFile& refusal) {
+      answer = {.trouble = refusal.what(), .is_refused = true};
     } catch (const std::exception& caught) {
       answer.trouble = explain_caught(caught);
     }
@@ -116,30 +124,46 @@ void FrameWriter::start(std::function<Answer()> work, Done done, Answer if_busy)
   });
 }
 
-void FrameWriter::inspect(pb::SequenceOrder order, Done done) {
-  const auto work = [this, order = std::move(order)]() -> Answer {
+void FrameWriter::inspect(Target first, pb::SequenceOrder order, Duration time, Done done) {
+  const auto end = std::chrono::steady_clock::now() + time;
+  const auto work = [&place = place_at(first.writer.location), first, order, end] {
     try {
-      for (const int frame : check_sequence_order(order))
-        place_->inspect(output_path(order, frame));
+      const OutputPaths paths(order.write());
+      const std::vector<int> frames = check_sequence_order(order);
+      const bool has_deep =
+          deep_target_beside({.path = order.write(), .bare_shot = first.bare_shot}).has_value();
+      const auto inspect_frame = [&](int frame) {
+        if (has_deep)
+          OutputFile(place, {first.writer, deep_name_beside(paths.at(frame))}).inspect();
+        OutputFile(place, {first.writer, paths.at(frame)}).inspect();
+      };
+      inspect_frame(frames.back());  // Its name may be the longest.
+      for (size_t i = 0; i + 1 < frames.size() && std::chrono::steady_clock::now() < end; ++i)
+        inspect_frame(frames[i]);
     } catch (const Failure&) {
-      return {};
+      return Answer{};
     }
-    return {};
+    return Answer{};
   };
   start(work, std::move(done), {});
 }
 
+// The deep file is looked at even if the flat one is due, so that a forbidden one is found before
+// the frame is traced.
 void FrameWriter::look_for(Target target, Done done) {
-  const auto work = [this, target = std::move(target)] {
+  const auto work = [&place = place_at(target.writer.location), target] {
+    using State = OutputFile::State;
+    const State flat = OutputFile(place, target).look();
+    if (flat == State::kLater) return Answer{true};
     const std::optional<Target> deep = deep_target_beside(target);
-    const bool lacks_deep = deep && !place_->has(*deep);
-    return Answer{place_->has(target) && !lacks_deep};
+    const bool lacks_deep = deep && OutputFile(place, *deep).look() == State::kDue;
+    return Answer{flat == State::kUnchanged && !lacks_deep};
   };
   start(work, std::move(done), {.trouble = kTooManyCalls});
 }
 
 void FrameWriter::write(uint32_t job, Target target, Done done) {
-  const auto work = [this, job, target = std::move(target)] {
+  const auto work = [this, &place = place_at(target.writer.location), job, target] {
     FarmClient farm(
         {.patience = kWriterPatience, .in_process = std::bind_front(&FrameWriter::ask, this)});
     const pb::JobInfo info = look_up_job(farm, job);
@@ -150,10 +174,10 @@ void FrameWriter::write(uint32_t job, Target target, Done done) {
         make_image_file(farm, info, target, draft, deep_draft, one_whole_image_);
       };
       if (const std::optional<Target> deep = deep_target_beside(target))
-        return place_->put(*deep, make_both, confirm);
+        return OutputFile(place, *deep).write(make_both, confirm);
       make_both({});
     };
-    place_->put(target, make, confirm);
+    OutputFile(place, target).write(make, confirm);
     return Answer{true};
   };
   start(work, std::move(done), {.trouble = kTooManyCalls});

@@ -4,6 +4,7 @@
 
 #include "client/outputs/output_place.h"
 #include "protocol/api.pb.h"
+#include "protocol/outputs.h"
 #include "runtime/asio_runtime.h"
 
 namespace ferry {
@@ -17,26 +18,24 @@ class FrameWriter final : public Outputs {
   // Gives a request to this coordinator or its gateway. Any thread may call it.
   using Handler = std::function<void(pb::ApiRequest, std::function<void(pb::ApiResponse)>)>;
 
-  // `location` is as `normal_store_location` gives it.
-  FrameWriter(AsioRuntime& runtime, std::string location);
+  explicit FrameWriter(AsioRuntime& runtime);
 
   // Call it before the loop runs.
   void connect(Handler handler) { handler_ = std::move(handler); }
 
-  const std::string& location() const override { return location_; }
   bool can_denoise() const override { return can_denoise_; }
-  void inspect(pb::SequenceOrder order, Done done) override;
+  void inspect(Target first, pb::SequenceOrder order, Duration time, Done done) override;
   void look_for(Target target, Done done) override;
   void write(uint32_t job, Target target, Done done) override;
 
  private:
   pb::ApiResponse ask(const pb::ApiRequest& request) const;
+  OutputPlace& place_at(const std::string& location);
   void start(std::function<Answer()> work, Done done, Answer if_busy);
 
   AsioRuntime& runtime_;
-  const std::string location_;
   const bool can_denoise_;
-  const std::unique_ptr<OutputPlace> place_;
+  std::map<std::string, std::unique_ptr<OutputPlace>> places_;  // By location.
   Handler handler_;
   std::mutex one_whole_image_;
   std::map<uint64_t, Done> calls_;  // Those under way.

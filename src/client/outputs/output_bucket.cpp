@@ -1,81 +1,95 @@
-#include <fcntl.h>
-#include <sys/mman.h>
+#include <condition_variable>
+#include <set>
 
-#include <future>
-
-#include "base/error.h"
-#include "client/outputs/hallmark.h"
 #include "client/outputs/output_place.h"
-#include "render/image/image_output.h"
-#include "store/objects/open_store.h"
+#include "protocol/outputs.h"
+#include "store/objects/s3_files.h"
 
 namespace ferry {
 namespace {
 
-constexpr std::chrono::seconds kBucketSilence{20};
+constexpr int kTriesAtAChangingObject = 3;
 
-// A frame is made in the system's temporary folder, and sent from there in one request. A bucket
-// has no place for the hallmark of a PNG.
+// A frame is made in the system's temporary folder, and sent from there on the condition that the
+// object is still the one that was judged. So a request that comes after a later file does nothing.
+// This process's own uploads of one key also take turns, which needs no help from the server.
 class OutputBucket final : public OutputPlace {
  public:
   explicit OutputBucket(const std::string& location)
-      : location_(location), objects_(open_blocking_objects(location)) {}
+      : files_(location, open_s3_objects(location)) {}
 
-  void inspect(const std::string& /*path*/) override {}
-
-  bool has(const Outputs::Target& target) override {
-    const std::string& key = target.path;
-    const std::vector<ObjectStore::Entry> entries = call(key, [&](CallProgress& progress) {
-                                                      return objects_->list(key, "", progress);
-                                                    }).entries;
-    if (!is_exr_name(key) || entries.empty() || entries.front().key != key) return false;
-    const auto read = [&](uint64_t offset, std::span<uint8_t> into) {
-      const ObjectStore::Answer part = call(key, [&](CallProgress& progress) {
-        return objects_->get(key, ObjectStore::Range{offset, into.size()}, progress);
-      });
-      std::ranges::copy(part.bytes, into.begin());
-    };
-    return has_hallmark({entries.front().bytes, read}, target.recipe);
+  void inspect(const std::string& path) override {
+    try {
+      check_is_plain_path(path);
+    } catch (const BadInput& error) {
+      throw ForbiddenFile("{}", error.what());
+    }
   }
 
-  void put(const Outputs::Target& target, const Make& make,
-           const std::function<void()>& confirm) override {
+  void read(const std::string& path, const std::function<void(const Found&)>& take) override {
+    if (const std::optional<S3Files::Found> object = find(path)) take(view_of(path, *object));
+  }
+
+  void settle(const std::string& path) override { const UploadTurn turn(*this, path); }
+
+  void put(const std::string& path, const Replacement& replacement) override {
     const TemporaryDraft scratch;
     const std::filesystem::path draft = scratch.path() / "frame";
-    make(draft);
-    File file(draft, ::open(draft.c_str(), O_RDWR | O_CLOEXEC));
-    if (is_exr_name(target.path)) hallmark_exr(file, target.recipe);
-    const uint64_t size = file.size();
-    void* const start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file.descriptor(), 0);
-    if (start == MAP_FAILED) throw Failure("{}: cannot be mapped", draft.string());
-    const std::shared_ptr<void> mapping(start, [size](void* at) { ::munmap(at, size); });
-    confirm();
-    call(target.path, [&](CallProgress& progress) {
-      return objects_->put(target.path, {static_cast<const uint8_t*>(start), size}, progress);
-    });
+    const std::string label = replacement.make(draft);
+    const File file = File::open(draft);
+    const UploadTurn turn(*this, path);
+    S3Files::Upload upload{file, label};
+    for (int tries = 0; tries < kTriesAtAChangingObject; ++tries) {
+      const std::optional<S3Files::Found> object = find(path);
+      const Found found = object ? view_of(path, *object) : Found{};
+      if (!replacement.may_go_on(object ? &found : nullptr)) return;
+      const std::optional<std::string> tag = files_.replace(path, object, upload);
+      if (!tag) continue;
+      // The same bytes get the same tag, which would bar no request. In parts they get another.
+      const bool bars_nothing = object && !tag->empty() && *tag == object->tag;
+      if (!replacement.is_contested || !bars_nothing || upload.is_always_in_parts) return;
+      upload.is_always_in_parts = true;
+    }
+    throw Failure("{}: another writer keeps changing it", path);
   }
 
  private:
-  // It gives up on a server that has fallen silent.
-  ObjectStore::Answer call(const std::string& key,
-                           const std::function<ObjectStore::Answer(CallProgress&)>& request) const {
-    CallProgress progress;
-    auto coming = std::async(std::launch::async, request, std::ref(progress));
-    for (uint64_t steps = 0; coming.wait_for(kBucketSilence) != std::future_status::ready;) {
-      progress.is_abandoned = progress.is_abandoned || steps == progress.steps;
-      steps = progress.steps;
+  class UploadTurn {
+   public:
+    UploadTurn(OutputBucket& bucket, const std::string& key) : bucket_(bucket), key_(key) {
+      std::unique_lock lock(bucket.mutex_);
+      bucket.upload_ended_.wait(lock, [&] { return bucket.uploading_.insert(key).second; });
     }
-    try {
-      ObjectStore::Answer answer = coming.get();
-      if (!answer.ok()) throw Failure("{}", answer.error);
-      return answer;
-    } catch (const Error& error) {
-      throw Failure("{}/{}: {}", location_, key, error.what());
+    UploadTurn(const UploadTurn&) = delete;
+    ~UploadTurn() {
+      const std::lock_guard lock(bucket_.mutex_);
+      bucket_.uploading_.erase(key_);
+      bucket_.upload_ended_.notify_all();
     }
+
+   private:
+    OutputBucket& bucket_;
+    const std::string& key_;
+  };
+
+  std::optional<S3Files::Found> find(const std::string& path) {
+    inspect(path);
+    return files_.find(path);
   }
 
-  const std::string location_;
-  const std::unique_ptr<BlockingObjects> objects_;
+  Found view_of(const std::string& path, const S3Files::Found& object) const {
+    if (!object.start) return {.label = object.label};
+    const auto read_part = [this, &path, &object](uint64_t offset, std::span<uint8_t> into) {
+      if (offset + into.size() > object.start->size()) return files_.read(path, offset, into);
+      std::ranges::copy(std::span(*object.start).subspan(offset, into.size()), into.begin());
+    };
+    return {ReadableBytes{object.size, read_part}, object.label};
+  }
+
+  const S3Files files_;
+  std::mutex mutex_;
+  std::condition_variable upload_ended_;
+  std::set<std::string> uploading_;
 };
 
 }  // namespace

@@ -1,78 +1,42 @@
 #include <fcntl.h>
-#include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include "client/farm_client.h"
-#include "client/outputs/hallmark.h"
 #include "client/outputs/output_place.h"
-#include "render/image/image_output.h"
+#include "client/outputs/share_entries.h"
+#include "protocol/outputs.h"
 
 namespace ferry {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A PNG's hallmark is an extended attribute, so that its bytes stay those of `ferry render`.
-constexpr const char* kHallmarkOfAPng = "user.ferry.hallmark";
-
-[[noreturn]] void fail_on(const fs::path& path, const char* action) {
-  throw Failure("{}: cannot {}: {}", path.string(), action, std::generic_category().message(errno));
+// Each file's drafts have a hidden folder of their own, which lasts only while there is one. So
+// they are found without a listing of all the frames.
+fs::path drafts_of(const fs::path& name) {
+  return fmt::format("{}{:016x}", kDraftsPrefix, hash_text(without_case(name)));
 }
 
-struct stat status_of(const File& file) {
-  struct stat status {};
-  if (::fstat(file.descriptor(), &status) != 0) fail_on(file.path(), "look at it");
-  return status;
-}
-
-// Returns whether the folder has the name. Throws BadInput if that is not of the wanted kind.
-bool has_entry(const File& folder, const fs::path& name, mode_t kind) {
-  const fs::path path = folder.path() / name;
-  struct stat status {};
-  if (::fstatat(folder.descriptor(), name.c_str(), &status, AT_SYMLINK_NOFOLLOW) != 0) {
-    if (errno != ENOENT) fail_on(path, "look at it");
-    return false;
-  }
-  if (S_ISLNK(status.st_mode))
-    throw BadInput("{}: is a link, and the farm follows none in its outputs", path.string());
-  if ((status.st_mode & S_IFMT) != kind)
-    throw BadInput("{}: is not a {}", path.string(), kind == S_IFDIR ? "folder" : "plain file");
-  return true;
-}
-
-File open_in(const File& folder, const fs::path& name, int flags) {
-  const fs::path path = folder.path() / name;
-  const int descriptor =
-      ::openat(folder.descriptor(), name.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC);
-  if (descriptor < 0) fail_on(path, "open");
-  return {path, descriptor};
-}
-
-// A coordinator with secrets makes only private files, which no artist could read. Some shares
-// decide the permissions themselves, and refuse this.
-void take_permissions(const File& made, const File& folder, mode_t mask) {
-  ::fchmod(made.descriptor(), status_of(folder).st_mode & mask & ~S_IWOTH);
-}
-
-// A path that leads to the open folder, whatever is renamed or linked meanwhile.
-fs::path pinned(const File& folder) { return fmt::format("/proc/self/fd/{}", folder.descriptor()); }
-
-std::string draft_prefix(const fs::path& name) {
-  return fmt::format(".ferry-{:016x}-", hash_text(name.native()));
-}
-
-// This clears away what a killed writer left. It also keeps a leader that was frozen just before
-// its rename from replacing a later image with its own.
-void remove_drafts(const File& folder, const fs::path& name, const fs::path& but = {}) {
-  const std::string prefix = draft_prefix(name);
+// This clears away what a killed writer left. It is also the fence: a writer that was frozen just
+// before its rename then has nothing to rename.
+void remove_drafts(const File& drafts, const fs::path& but = {}) {
   std::error_code error;
-  for (fs::directory_iterator entry(pinned(folder), error), end; !error && entry != end;
+  for (fs::directory_iterator entry(pinned_path(drafts), error), end; !error && entry != end;
        entry.increment(error)) {
     const fs::path other = entry->path().filename();
-    if (other != but && other.native().starts_with('.') && other.native().find(prefix) <= 1)
-      ::unlinkat(folder.descriptor(), other.c_str(), 0);
+    if (other == but || ::unlinkat(drafts.descriptor(), other.c_str(), 0) == 0) continue;
+    // NFS renames a file that is removed while it is open, and will not remove that.
+    if (errno != ENOENT && errno != EBUSY) fail_on_entry(drafts.path() / other, "remove");
   }
+}
+
+void read_entry(const File& folder, const fs::path& name,
+                const std::function<void(const OutputPlace::Found&)>& take) {
+  if (!has_entry(folder, name, S_IFREG)) return;
+  if (::faccessat(folder.descriptor(), name.c_str(), R_OK, AT_EACCESS) != 0) return take({});
+  const File file = open_entry(folder, name, O_RDONLY);
+  take({ReadableBytes::of(file), read_label(file)});
+  file.drop_cache();
 }
 
 class OutputFolder final : public OutputPlace {
@@ -84,45 +48,52 @@ class OutputFolder final : public OutputPlace {
       has_entry(*folder, fs::path(path).filename(), S_IFREG);
   }
 
-  bool has(const Outputs::Target& target) override {
-    const fs::path name = fs::path(target.path).filename();
-    std::optional<File> folder = folder_of(target.path, false);
-    if (!folder) return false;
-    remove_drafts(*folder, name);
-    if (!has_entry(*folder, name, S_IFREG) ||
-        ::faccessat(folder->descriptor(), name.c_str(), R_OK, AT_EACCESS) != 0)
-      return false;
-    const File file = open_in(*folder, name, O_RDONLY);
-    const bool is_it = is_exr_name(name) ? has_hallmark(ReadableBytes::of(file), target.recipe)
-                                         : has_outer_hallmark(file, target.recipe);
-    file.drop_cache();
-    if (is_it) folder->sync();  // Its writer may have died just after the rename.
-    return is_it;
+  void read(const std::string& path, const std::function<void(const Found&)>& take) override {
+    if (const std::optional<File> folder = folder_of(path, false))
+      read_entry(*folder, fs::path(path).filename(), take);
   }
 
-  void put(const Outputs::Target& target, const Make& make,
-           const std::function<void()>& confirm) override {
-    const fs::path name = fs::path(target.path).filename();
-    File folder = folder_of(target.path, true).value();
-    const fs::path draft = fmt::format("{}{:016x}.draft", draft_prefix(name), draw_change_key());
+  void settle(const std::string& path) override {
+    const fs::path name = fs::path(path).filename();
+    std::optional<File> folder = folder_of(path, false);
+    if (!folder) return;
+    if (const fs::path drafts = drafts_of(name); has_entry(*folder, drafts, S_IFDIR)) {
+      remove_drafts(open_entry(*folder, drafts, O_RDONLY | O_DIRECTORY));
+      ::unlinkat(folder->descriptor(), drafts.c_str(), AT_REMOVEDIR);
+    }
+    // Its writer may have died just after the rename.
+    if (has_entry(*folder, name, S_IFREG)) folder->sync();
+  }
+
+  void put(const std::string& path, const Replacement& replacement) override {
+    const fs::path name = fs::path(path).filename();
+    File folder = folder_of(path, true).value();
+    const File drafts = make_shared_folder(folder, drafts_of(name));
+    const fs::path draft = fmt::format("{:016x}.draft", draw_change_key());
+    const auto clear_away = [&] {
+      ::unlinkat(drafts.descriptor(), draft.c_str(), 0);
+      ::unlinkat(folder.descriptor(), drafts_of(name).c_str(), AT_REMOVEDIR);
+    };
     try {
-      make(pinned(folder) / draft);
-      finish_draft(folder, draft, target);
-      remove_drafts(folder, name, draft);
-      has_entry(folder, name, S_IFREG);
-      require_in_place(folder, target.path);
-      confirm();
-      if (::renameat(folder.descriptor(), draft.c_str(), folder.descriptor(), name.c_str()) != 0)
-        fail_on(folder.path() / name, "replace");
+      const std::string label = replacement.make(pinned_path(drafts) / draft);
+      finish_draft(open_entry(drafts, draft, O_RDWR), label, folder);
+      remove_drafts(drafts, draft);
+      require_in_place(folder, path);
+      std::optional<bool> goes_on;
+      read_entry(folder, name, [&](const Found& old) { goes_on = replacement.may_go_on(&old); });
+      if ((goes_on ? *goes_on : replacement.may_go_on(nullptr)) &&
+          ::renameat(drafts.descriptor(), draft.c_str(), folder.descriptor(), name.c_str()) != 0)
+        fail_on_entry(folder.path() / name, "replace");
     } catch (const std::exception& error) {
-      ::unlinkat(folder.descriptor(), draft.c_str(), 0);
+      clear_away();
       std::string_view why = error.what();
-      if (const size_t at = why.find(".draft: "); at != why.npos) {
+      if (const size_t at = why.find(draft.native() + ": "); at != why.npos) {
         why.remove_prefix(why.find(' ', at));
         throw Failure("{}:{}", (folder.path() / name).string(), why);
       }
       throw;
     }
+    clear_away();
     folder.sync();
   }
 
@@ -130,19 +101,14 @@ class OutputFolder final : public OutputPlace {
   // Opens each folder from the one above, so that no link can be slipped in between.
   std::optional<File> folder_of(const fs::path& path, bool creates) const {
     File folder(root_, ::open(root_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-    if (folder.descriptor() < 0) fail_on(root_, "open");
+    if (folder.descriptor() < 0) fail_on_entry(root_, "open");
     for (const fs::path& part : path.parent_path()) {
       FERRY_ASSERT(part != ".." && part.is_relative());
       const bool is_new = !has_entry(folder, part, S_IFDIR);
       if (is_new && !creates) return std::nullopt;
-      if (is_new && ::mkdirat(folder.descriptor(), part.c_str(), ACCESSPERMS) != 0 &&
-          errno != EEXIST)
-        fail_on(folder.path() / part, "create");
-      File inner = open_in(folder, part, O_RDONLY | O_DIRECTORY);
-      if (is_new) {
-        take_permissions(inner, folder, ACCESSPERMS | S_ISGID);
-        folder.sync();
-      }
+      File inner = is_new ? make_shared_folder(folder, part)
+                          : open_entry(folder, part, O_RDONLY | O_DIRECTORY);
+      if (is_new) folder.sync();
       folder = std::move(inner);
     }
     return folder;
@@ -150,29 +116,14 @@ class OutputFolder final : public OutputPlace {
 
   void require_in_place(const File& folder, const fs::path& path) const {
     const std::optional<File> now = folder_of(path, false);
-    if (!now || status_of(*now).st_ino != status_of(folder).st_ino ||
-        status_of(*now).st_dev != status_of(folder).st_dev)
+    if (!now || status_of_entry(*now).st_ino != status_of_entry(folder).st_ino ||
+        status_of_entry(*now).st_dev != status_of_entry(folder).st_dev)
       throw Failure("{}: it was moved while a frame was written there", folder.path().string());
   }
 
-  static bool has_outer_hallmark(const File& file, const BlobId& recipe) {
-    std::string hallmark = blank_hallmark(recipe);
-    return ::fgetxattr(file.descriptor(), kHallmarkOfAPng, hallmark.data(), hallmark.size()) > 0 &&
-           hallmark.starts_with(recipe.hex()) &&
-           hallmark == outer_hallmark(ReadableBytes::of(file), recipe);
-  }
-
-  // Where a PNG can have no extended attribute, it is traced again in every sequence.
-  static void finish_draft(const File& folder, const fs::path& draft,
-                           const Outputs::Target& target) {
-    File file = open_in(folder, draft, O_RDWR);
-    if (is_exr_name(target.path)) {
-      hallmark_exr(file, target.recipe);
-    } else {
-      const std::string hallmark = outer_hallmark(ReadableBytes::of(file), target.recipe);
-      ::fsetxattr(file.descriptor(), kHallmarkOfAPng, hallmark.data(), hallmark.size(), 0);
-    }
-    take_permissions(file, folder, DEFFILEMODE);
+  static void finish_draft(File file, const std::string& label, const File& folder) {
+    write_label(file, label);
+    share_file(file, folder);
     file.sync();
     file.drop_cache();
   }

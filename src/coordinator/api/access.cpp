@@ -79,6 +79,7 @@ void sign(pb::ApiRequest& request, const pb::Caller& caller) {
   if (request.has_submit()) {
     pb::SubmitRequest& submit = *request.mutable_submit();
     submit.set_artist(caller.name());
+    if (!is_operator(caller)) submit.set_replaces_only_own_files(true);
     if (!submit.request_key().empty())
       submit.set_request_key(caller.name() + ":" + submit.request_key());
   }

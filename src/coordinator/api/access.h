@@ -12,6 +12,7 @@ bool may_use(const pb::Caller& caller, Access access);
 
 // Stamps the request with the authenticated caller, whatever the client wrote. A job gets the
 // caller as its artist, and its request key is prefixed so that it cannot match another artist's.
+// An artist's sequence may replace only that artist's files.
 // An artist's scene is named "ARTIST/NAME", so only an operator can change what a plain name means.
 // Bakes, their rounds, and the keys of summaries and receipts all become the caller's own.
 void sign(pb::ApiRequest& request, const pb::Caller& caller);

@@ -542,7 +542,7 @@ pb::FarmInfo ApiHandler::describe_farm() const {
       listed.emplace(std::pair(sequence.record().place(), 0), sequence.info(false));
   }
   for (auto& entry : listed) *farm.add_jobs() = std::move(entry.second);
-  if (context_.options.outputs) farm.set_outputs(context_.options.outputs->location());
+  farm.set_outputs(context_.farm.outputs());
   *farm.mutable_room() = board_.room();
   if (context_.store.exists()) {
     pb::StoreInfo& store = *farm.mutable_store();

@@ -42,6 +42,8 @@ class ApiHandler {
   // These three are in api_handler_sequences.cpp.
   void submit_sequence(pb::SubmitRequest request, const Reply& reply);
   void take_next_reel(const std::shared_ptr<const SequenceRequest>& asked, const Reply& reply);
+  void inspect_outputs(const std::shared_ptr<const SequenceRequest>& asked,
+                       const std::shared_ptr<const NewReel>& reel, const Reply& reply);
   void secure_reel(const std::shared_ptr<const SequenceRequest>& asked,
                    const std::shared_ptr<const NewReel>& reel, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);

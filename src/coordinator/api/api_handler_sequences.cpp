@@ -12,7 +12,6 @@ struct ApiHandler::SequenceRequest {
   Instant due;  // By then the client has been told to ask again.
 };
 
-// Outputs that hang must not stop a submit, so they are given only a moment to object.
 void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) {
   if (request.supersedes() != 0 || request.transient())
     throw BadInput("a sequence cannot be transient, or supersede a job");
@@ -22,24 +21,37 @@ void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) 
   if (sequences_.twin_of(asked->request) != nullptr) return take_next_reel(asked, reply);
 
   const std::shared_ptr<Outputs>& outputs = context_.options.outputs;
-  if (!outputs) throw BadInput(kNoOutputs);
+  if (context_.farm.outputs().empty()) throw BadInput(kNoOutputs);
+  check_is_plain_path(asked->request.sequence().write());
+  sequences_.check_files_are_free(asked->request, asked->request.sequence());
   const auto denoises = [&](const auto& worker) {
     return membership_[worker.second].record.denoisers() > 0;
   };
   if (asked->request.sequence().denoise() && !outputs->can_denoise() &&
       std::ranges::none_of(membership_.known(), denoises))
     throw BadInput("--denoise: neither the leader nor any worker has the denoiser");
+  take_next_reel(asked, reply);
+}
+
+// Outputs that hang must not stop a submit, so they are given only a moment to object. The first
+// frame's shot says whether there are deep files too.
+void ApiHandler::inspect_outputs(const std::shared_ptr<const SequenceRequest>& asked,
+                                 const std::shared_ptr<const NewReel>& reel, const Reply& reply) {
   const auto is_judged = std::make_shared<bool>(false);
   const Outputs::Done judge = lifetime_.guard(
-      reply.catching([this, asked, reply, is_judged](const Outputs::Answer& answer) {
+      reply.catching([this, asked, reel, reply, is_judged](const Outputs::Answer& answer) {
         if (*is_judged) return;
         *is_judged = true;
         if (!answer.trouble.empty()) throw BadInput("{}", answer.trouble);
-        take_next_reel(asked, reply);
+        secure_reel(asked, reel, reply);
       }));
-  pb::SequenceOrder order = asked->request.sequence();
+  const pb::SubmitRequest& request = asked->request;
+  pb::SequenceOrder order = request.sequence();
   order.clear_shots();
-  outputs->inspect(std::move(order), judge);
+  context_.options.outputs->inspect(
+      {.writer = {context_.farm.outputs(), request.artist(), request.replaces_only_own_files()},
+       .bare_shot = reel->first.record.bare_shot()},
+      std::move(order), kReportingTime, judge);
   context_.runtime.after(kReportingTime, [judge] { judge({}); });
 }
 
@@ -62,7 +74,9 @@ void ApiHandler::take_next_reel(const std::shared_ptr<const SequenceRequest>& as
   scene.require_readable();
   const auto take = lifetime_.guard(reply.catching([this, asked, reply](Result<NewReel> reel) {
     if (!reel.value) throw BadInput("{}", reel.error);
-    secure_reel(asked, std::make_shared<const NewReel>(std::move(*reel.value)), reply);
+    const auto made = std::make_shared<const NewReel>(std::move(*reel.value));
+    if (first_of(made->record) == 0) return inspect_outputs(asked, made, reply);
+    secure_reel(asked, made, reply);
   }));
   library_.load_index(
       scene.record().index(), reply,

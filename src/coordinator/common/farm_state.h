@@ -55,6 +55,12 @@ class FarmState {
   bool store_is_marked() const { return record_.store_is_marked(); }
   void note_store_marked() { record_.set_store_is_marked(true); }
 
+  // The location of its outputs, or an empty string.
+  const std::string& outputs() const { return record_.outputs(); }
+  void set_outputs(const std::string& location) { record_.set_outputs(location); }
+  uint64_t last_rank() const { return record_.last_rank(); }
+  void raise_last_rank(uint64_t rank) { record_.set_last_rank(std::max(last_rank(), rank)); }
+
   // The next job's place in the order of submission.
   uint32_t next_job() const { return record_.next_job(); }
   void raise_next_job(uint32_t place) { record_.set_next_job(std::max(next_job(), place)); }

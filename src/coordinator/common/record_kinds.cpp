@@ -34,6 +34,7 @@ constexpr RecordKind kKinds[] = {
     {.prefix = "strays/"},
     // What is about the new farm's coordinators, and what the Restorer writes last.
     {.prefix = "stores/", .is_kept = true},
+    {.prefix = "outputs/", .is_kept = true},
     {.prefix = "farm", .is_kept = true},
     {.prefix = "claiming", .is_kept = true},
     {.prefix = "restoring", .is_kept = true},

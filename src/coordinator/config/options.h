@@ -34,8 +34,9 @@ struct CoordinatorOptions {
   // journal/a-durable-store.md.
   std::string store;
   OpenStore open_store;
-  // Where it writes the frames of sequences. It is null unless an operator has named a place, since
-  // any artist may replace any image there. See journal/sequences.md.
+  // The folder or bucket for the frames of sequences. A farm has none until an operator names one.
+  // Empty means the one that the farm has, if any. See journal/one-last-writer.md.
+  std::string outputs_location;
   std::shared_ptr<Outputs> outputs;
   // The width of a pilot picture. Only the simulator changes it, since its frames are tiny.
   uint32_t pilot_width = 240;

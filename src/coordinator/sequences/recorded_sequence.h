@@ -5,6 +5,8 @@
 
 namespace ferry {
 
+class Sequence;
+
 // What every sequence of one leader is given.
 struct SequenceContext {
   // Ends a frame's job, and has it forgotten as soon as it may be.
@@ -18,6 +20,7 @@ struct SequenceContext {
   SceneLibrary& library;
   JobBoard& board;
   const Runtime::Task on_news;  // Has the sequences reviewed without waiting for a tick.
+  const std::map<uint32_t, Sequence>& sequences;
   std::set<uint32_t> discarded;
 };
 

@@ -27,10 +27,14 @@ class Sequence : public RecordedSequence {
   bool is_acknowledged() const { return intended_.sent() == total_; }
   // Whether a review would do nothing, ever again.
   bool is_at_rest() const { return has_ended() && in_hand_.empty() && reels().empty(); }
-  // Whether it has yet to finish the frame of that number, and would write that path.
-  bool will_write(int frame, const std::string& path) const;
-  // Whether any frame of this sequence has the same file as in the other, which is unfinished.
+  // Whether it has a frame for that path, which is `without_case`, and has not written it.
+  bool has_yet_to_write(const std::string& path) const;
+  // Returns a path that both have, or an empty string. This sequence must be unfinished.
+  std::string file_shared_with(const OutputPaths& paths, std::span<const int> frames) const;
+  // Whether the two have a file in common. Both must be unfinished.
   bool shares_a_file_with(const Sequence& other) const;
+  // Among the sequences of one farm, a later one has a higher number.
+  Rank rank() const;
 
   // Takes over a job that an earlier leader made. Returns false if it has no use for the job.
   bool adopt(const pb::JobRecord& job);
@@ -81,6 +85,9 @@ class Sequence : public RecordedSequence {
   std::string path_of(uint32_t place) const;
   std::string why_it_may_not_write(uint32_t place, std::span<const Sequence* const> earlier) const;
   Outputs::Target target_of(uint32_t place, const pb::JobRecord& job, uint64_t kernel) const;
+  uint64_t last_to_abandon(const std::string& path) const;
+  bool may_use_the_outputs(Frame& frame);
+  void hear_trouble(uint32_t place, Frame& frame, const Outputs::Answer& answer);
   void look_for(uint32_t place, const Frame& frame);
   void write(uint32_t place, const Frame& frame);
 
@@ -89,6 +96,8 @@ class Sequence : public RecordedSequence {
   void draw_strip(pb::SequenceInfo& info) const;
 
   std::vector<int> frames_;  // Their numbers, by place. It is emptied once the sequence has ended.
+  const OutputPaths paths_{intended_.order().write()};
+  const Instant made_at_ = context_.leader.runtime.now();
   uint32_t total_;
   uint32_t begun_;  // The frames before this one are finished, or in hand.
   std::map<uint32_t, Frame> in_hand_;

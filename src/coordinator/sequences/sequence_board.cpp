@@ -63,6 +63,7 @@ pb::SequenceRecord new_sequence_record(const pb::SubmitRequest& request) {
   record.set_request_key(request.request_key());
   record.set_artist(request.artist());
   record.set_priority(request.priority());
+  record.set_replaces_only_own_files(request.replaces_only_own_files());
   return record;
 }
 
@@ -71,13 +72,14 @@ pb::SequenceRecord new_sequence_record(const pb::SubmitRequest& request) {
 SequenceBoard::SequenceBoard(LeaderContext& context, BlobDirectory& directory,
                              SceneLibrary& library, JobBoard& board,
                              const Election::Entries& entries, Runtime::Task on_news)
-    : context_{context, directory, library, board, std::move(on_news)} {
+    : context_{context, directory, library, board, std::move(on_news), sequences_} {
   board.is_a_sequence = [this](uint32_t number) { return sequences_.contains(number); };
   load(entries);
   for (auto& [number, sequence] : sequences_) {
     numbers_by_key_[sequence.record().request_key()] = number;
     context.numbers.note(number);
     context.farm.raise_next_job(sequence.record().place() + 1);
+    context.farm.raise_last_rank(sequence.record().rank());
     if (!sequence.is_at_rest()) restless_.push_back(&sequence);
   }
   std::ranges::sort(restless_, {}, place_of_sequence);
@@ -264,6 +266,7 @@ Sequence& SequenceBoard::make(pb::SequenceRecord record, Election::Writes& write
   record.set_place(leader.farm.next_job());
   record.set_submitted_at(leader.runtime.unix_seconds());
   leader.farm.raise_next_job(record.place() + 1);
+  give_rank(record);
   writes[FarmState::kKey] = leader.farm.serialized();
   Sequence& sequence = sequences_.try_emplace(number, context_, record, false).first->second;
   numbers_by_key_[record.request_key()] = number;
@@ -340,6 +343,9 @@ uint32_t SequenceBoard::refine(const pb::SubmitRequest& request) {
             ? ". With --keep-scenes, an animated source can be refined"
             : "");
   }
+  if (request.replaces_only_own_files() && old.artist() != request.artist())
+    throw BadInput("sequence {} is {}'s, and so are its files", old.number(), old.artist());
+  check_files_are_free(request, old.order());
   check_room_for_a_sequence(request.artist());
   pb::SequenceRecord record = new_sequence_record(request);
   *record.mutable_order() = old.order();

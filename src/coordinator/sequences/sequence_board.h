@@ -31,8 +31,12 @@ class SequenceBoard {
   void add(const pb::SubmitRequest& request, const NewReel& reel);
   // Makes a sequence that writes the files of a finished one again, with more samples.
   uint32_t refine(const pb::SubmitRequest& request);
+  // Throws BadInput if the request may replace only its artist's files, and another artist's
+  // sequence is to write one of the order's. It is in sequence_files.cpp, as is `give_rank`.
+  void check_files_are_free(const pb::SubmitRequest& request, const pb::SequenceOrder& order) const;
 
  private:
+  void give_rank(pb::SequenceRecord& record);
   void load(const Election::Entries& entries);
   void check_room_for_a_sequence(const std::string& artist) const;
   void check_room_for(const pb::ReelRecord& reel, const Sequence* sequence) const;
@@ -41,8 +45,8 @@ class SequenceBoard {
   void forget_discarded_jobs();
   void expire();
 
-  SequenceContext context_;
   std::map<uint32_t, Sequence> sequences_;
+  SequenceContext context_;
   std::map<std::string, uint32_t> numbers_by_key_;
   std::vector<Sequence*> restless_;  // Those that are reviewed, in the order of their submits.
   Instant next_expiry_;

@@ -1,6 +1,7 @@
 // A sequence's files: whose turn it is to write each, and the steps that go to the outputs.
 
-#include "coordinator/sequences/sequence.h"
+#include "base/frame_list.h"
+#include "coordinator/sequences/sequence_board.h"
 
 namespace ferry {
 namespace {
@@ -13,37 +14,81 @@ std::string body_of(SceneLibrary& library, const std::string& id) {
 
 }  // namespace
 
-std::string Sequence::path_of(uint32_t place) const {
-  return output_path(intended_.order(), frames_[place]);
+void SequenceBoard::give_rank(pb::SequenceRecord& record) {
+  constexpr double kLatestMicrosecond = 0x1p62;
+  FarmState& farm = context_.leader.farm;
+  const double time_of_day = std::clamp(record.submitted_at() * 1e6, 0.0, kLatestMicrosecond);
+  record.set_rank(std::max<uint64_t>(
+      {farm.last_rank() + 1, record.place(), static_cast<uint64_t>(time_of_day)}));
+  record.set_restores(StoreKeys::count_claims_up_to(context_.leader.claim.key()));
+  farm.raise_last_rank(record.rank());
 }
 
-bool Sequence::will_write(int frame, const std::string& path) const {
-  const auto found = std::ranges::lower_bound(frames_, frame);
-  if (found == frames_.end() || *found != frame) return false;
-  const auto place = static_cast<uint32_t>(found - frames_.begin());
-  return !has_finished(place) && path_of(place) == path;
+// Such a sequence would wait for the other, which its artist may not cancel, and then fail.
+void SequenceBoard::check_files_are_free(const pb::SubmitRequest& request,
+                                         const pb::SequenceOrder& order) const {
+  if (!request.replaces_only_own_files()) return;
+  const OutputPaths paths(order.write());
+  const std::vector<int> frames = parse_frame_list(order.frames());
+  for (const Sequence* other : restless_) {
+    const std::string& artist = other->intended().artist();
+    if (other->is_ending() || artist == request.artist()) continue;
+    if (const std::string path = other->file_shared_with(paths, frames); !path.empty()) {
+      throw BadInput("{}: it is a file of sequence {}, which is {}'s; write to another path", path,
+                     other->number(), artist);
+    }
+  }
 }
 
-// Two patterns that differ may agree for some frames, as ### and #### do from 1000 on.
+std::string Sequence::path_of(uint32_t place) const { return paths_.at(frames_[place]); }
+
+// A sequence of release 0.3.0 has no rank, and comes before all that have one.
+Rank Sequence::rank() const {
+  return {context_.leader.farm.id(), intended_.restores(),
+          intended_.rank() != 0 ? intended_.rank() : intended_.place()};
+}
+
+bool Sequence::has_yet_to_write(const std::string& path) const {
+  if (record().ending() == pb::JobRecord::DONE || !paths_.may_have(path)) return false;
+  if (!has_ended()) {
+    const std::optional<uint32_t> place = paths_.place_of(path, frames_);
+    return place && !has_finished(*place);
+  }
+  const auto place = paths_.place_of(path, parse_frame_list(record().order().frames()));
+  return place && (*place >= record().begun() || std::ranges::count(record().open(), *place) > 0 ||
+                   std::ranges::count(record().failed(), *place) > 0);
+}
+
+std::string Sequence::file_shared_with(const OutputPaths& paths,
+                                       std::span<const int> frames) const {
+  return paths_.shared_with(frames_, paths, frames);
+}
+
 bool Sequence::shares_a_file_with(const Sequence& other) const {
-  std::vector<int> both;
-  std::ranges::set_intersection(frames_, other.frames_, std::back_inserter(both));
-  const auto is_shared = [&](int frame) {
-    return output_path(intended_.order(), frame) == output_path(other.intended_.order(), frame);
-  };
-  return !both.empty() && (is_shared(both.front()) || is_shared(both.back()));
+  return !file_shared_with(other.paths_, other.frames_).empty();
 }
 
-// The sequence that was submitted last must be the last to write a file.
+// Each file's rank would keep the order by itself. But with this wait both sequences' files appear,
+// and a later one can trust a file that it finds unchanged.
 std::string Sequence::why_it_may_not_write(uint32_t place,
                                            std::span<const Sequence* const> earlier) const {
-  const std::string path = path_of(place);
+  const std::string path = without_case(path_of(place));
   for (const Sequence* other : earlier) {
-    if (!other->will_write(frames_[place], path)) continue;
+    if (!other->has_yet_to_write(path)) continue;
     return fmt::format("sequence {0} is to write {1} first; `ferry cancel {0}` ends that one",
-                       other->number(), path);
+                       other->number(), path_of(place));
   }
   return "";
+}
+
+uint64_t Sequence::last_to_abandon(const std::string& path) const {
+  uint64_t last = 0;
+  for (const auto& entry : context_.sequences) {
+    const Sequence& other = entry.second;
+    const uint64_t its = other.rank().number;
+    if (its > last && its < rank().number && other.has_yet_to_write(path)) last = its;
+  }
+  return last;
 }
 
 // It goes by the scene's body, since the scene's other shots change no pixel of this one.
@@ -54,20 +99,42 @@ Outputs::Target Sequence::target_of(uint32_t place, const pb::JobRecord& job,
   const std::string recipe =
       fmt::format("{} {} {:016x} {}{}", body_of(context_.library, job.scene()), shot, kernel,
                   order.denoise(), order.denoising().SerializeAsString());
-  return {path_of(place), BlobId::of(bytes_of(recipe)), denoising_of(order), job.bare_shot()};
+  return {.writer = {context_.leader.farm.outputs(), intended_.artist(),
+                     intended_.replaces_only_own_files(), rank()},
+          .path = path_of(place),
+          .recipe = BlobId::of(bytes_of(recipe)),
+          .denoising = denoising_of(order),
+          .bare_shot = job.bare_shot(),
+          .abandoned = last_to_abandon(without_case(path_of(place)))};
+}
+
+// A farm that was replaced while it was down learns so only from its store. So in each term, no
+// file is touched until the store has answered once.
+bool Sequence::may_use_the_outputs(Frame& frame) {
+  LeaderContext& leader = context_.leader;
+  if (leader.farm.outputs().empty()) {
+    try_later(frame,
+              fmt::format("the leader, {}, was started without --outputs", leader.options.name));
+    return false;
+  }
+  if (leader.claim.was_held_after(Instant::min())) return true;
+  if (leader.runtime.now() - made_at_ >= kRepairDelay)
+    try_later(frame, "the leader has yet to reach the store, which says if this farm was replaced");
+  return false;
+}
+
+void Sequence::hear_trouble(uint32_t place, Frame& frame, const Outputs::Answer& answer) {
+  if (answer.is_refused) return fail(place, answer.trouble, true);
+  try_later(frame, answer.trouble);
 }
 
 void Sequence::look_for(uint32_t place, const Frame& frame) {
+  if (!may_use_the_outputs(in_hand_.at(place))) return;
   const LeaderContext& leader = context_.leader;
-  if (!leader.options.outputs) {
-    return try_later(
-        in_hand_.at(place),
-        fmt::format("the leader, {}, was started without --outputs", leader.options.name));
-  }
   leader.options.outputs->look_for(
       target_of(place, frame.order.record, leader.farm.kernel()),
       resuming(place, [this, place](Frame& same, const Outputs::Answer& answer) {
-        if (!answer.trouble.empty()) return try_later(same, answer.trouble);
+        if (!answer.trouble.empty()) return hear_trouble(place, same, answer);
         if (same.job != 0) same.order = {};
         if (!answer.is_there) return go_on(same, same.job != 0 ? Step::kAwait : Step::kEnter);
         if (same.job == 0) intended_.set_unchanged(intended_.unchanged() + 1);
@@ -80,7 +147,7 @@ void Sequence::write(uint32_t place, const Frame& frame) {
   context_.leader.options.outputs->write(
       frame.job, target_of(place, job, job.kernel()),
       resuming(place, [this, place](Frame& same, const Outputs::Answer& answer) {
-        if (!answer.is_there) return try_later(same, answer.trouble);
+        if (!answer.is_there) return hear_trouble(place, same, answer);
         ++traced_;
         last_traced_ = context_.leader.runtime.now();
         finish(place);

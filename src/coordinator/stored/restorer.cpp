@@ -63,6 +63,7 @@ void Restorer::finish() {
   farm.set_keeps_foreign_images(empty_farm_.keeps_foreign_images());
   FarmState state(farm);
   state.set_store(empty_farm_.store());
+  state.set_outputs(empty_farm_.outputs());  // A drill must not write to the real farm's.
   new_[FarmClock::kKey] = FarmClock::started_afresh(new_).SerializeAsString();
   runtime_.info("restoring {} records from {}", new_.size(), old_.at(kKey));
   replace_records({{FarmState::kKey, state.serialized()},

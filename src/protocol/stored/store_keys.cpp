@@ -98,8 +98,11 @@ bool StoreKeys::is_a_backups_name(std::string_view name) {
 
 std::string StoreKeys::claim_after(std::string_view latest, uint64_t nonce,
                                    const std::string& backup) const {
-  const uint32_t place = Fields(latest.substr(latest.rfind('/') + 1)).number<uint32_t>() - 1;
-  return fmt::format("{}{:08x}.{:016x}.{}", claims(), place, nonce, backup);
+  return fmt::format("{}{:08x}.{:016x}.{}", claims(), ~count_claims_up_to(latest), nonce, backup);
+}
+
+uint32_t StoreKeys::count_claims_up_to(std::string_view claim) {
+  return -Fields(claim.substr(claim.rfind('/') + 1)).number<uint32_t>();
 }
 
 bool StoreKeys::is_a_claim(std::string_view key) {

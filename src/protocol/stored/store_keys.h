@@ -111,6 +111,8 @@ class StoreKeys {
   std::string claims() const { return folder_ + "claims/"; }
   std::string claim_after(std::string_view latest, uint64_t nonce, const std::string& backup) const;
   static bool is_a_claim(std::string_view key);
+  // How many claims there had been with that one. It is zero for an empty key.
+  static uint32_t count_claims_up_to(std::string_view claim);
   // A claim is void once this object is there.
   static std::string withdrawal_of(std::string claim);
 

@@ -13,15 +13,12 @@ namespace {
 constexpr std::string_view kS3Scheme = "s3://";
 constexpr size_t kLongestS3Location = 512;
 
-}  // namespace
-
 std::unique_ptr<BlockingObjects> open_blocking_objects(const std::string& location) {
-  if (!location.starts_with(kS3Scheme)) return std::make_unique<FolderObjects>(location);
-  const std::string path = location.substr(kS3Scheme.size()) + '/';
-  const size_t slash = path.find('/');
-  return std::make_unique<S3Objects>(s3::Account::from_environment(), path.substr(0, slash),
-                                     path.substr(slash + 1));
+  if (location.starts_with(kS3Scheme)) return open_s3_objects(location);
+  return std::make_unique<FolderObjects>(location);
 }
+
+}  // namespace
 
 std::string normal_store_location(const std::string& location, std::string_view what) {
   static const std::regex kS3Location(R"(s3://[a-z0-9][a-z0-9.-]{1,61}[a-z0-9](/[\w-][\w.-]*)*)");

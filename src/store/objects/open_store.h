@@ -13,7 +13,5 @@ std::string normal_store_location(const std::string& location, std::string_view 
 // AWS_REGION, AWS_ENDPOINT_URL and AWS_CA_BUNDLE; without the keys, every call ends with kRefused.
 // A folder must exist already, so that a share that is not mounted is not taken for an empty one.
 std::unique_ptr<ObjectStore> open_object_store(AsioRuntime& runtime, const std::string& location);
-// The same, for threads that may block. It takes any key, and sets no deadline.
-std::unique_ptr<BlockingObjects> open_blocking_objects(const std::string& location);
 
 }  // namespace ferry

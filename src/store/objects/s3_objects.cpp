@@ -132,18 +132,26 @@ std::string S3Objects::target_of(const std::string& key) const {
   return target;
 }
 
-S3Objects::Answer S3Objects::ask(const s3::Request& request, CallProgress& progress) {
+S3Objects::Exchange S3Objects::exchange(const s3::Request& request, CallProgress& progress) {
   if (connections_.account().key_id.empty() || connections_.account().secret_key.empty()) {
-    return {Status::kRefused, "AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY is not set"};
+    return {{Status::kRefused, "AWS_ACCESS_KEY_ID or AWS_SECRET_ACCESS_KEY is not set"}};
   }
   s3::Response response = connections_.send(request, progress);
-  if (response.status / 100 != 2) return failure_of(response, connections_.account());
+  if (response.status / 100 != 2)
+    return {failure_of(response, connections_.account()), response.status};
   const auto& range = request.range;
   if (range && response.status != 206 &&
       (range->offset > 0 || response.body.size() > range->size)) {
-    return {Status::kRefused, "the server ignores ranges"};
+    return {{Status::kRefused, "the server ignores ranges"}};
   }
-  return {.bytes = std::move(response.body)};
+  return {{.bytes = std::move(response.body)}, response.status, std::move(response.headers)};
+}
+
+std::unique_ptr<S3Objects> open_s3_objects(const std::string& location) {
+  const std::string path = location.substr(location.find("//") + 2) + '/';
+  const size_t slash = path.find('/');
+  return std::make_unique<S3Objects>(s3::Account::from_environment(), path.substr(0, slash),
+                                     path.substr(slash + 1));
 }
 
 }  // namespace ferry

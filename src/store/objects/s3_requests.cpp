@@ -1,7 +1,8 @@
 #include "store/objects/s3_requests.h"
 
 #include <curl/curl.h>
-#include <strings.h>
+
+#include <algorithm>
 
 #include "base/error.h"
 #include "base/system/shared_library.h"
@@ -66,12 +67,34 @@ struct Transfer {
   }
 
   static size_t receive_header(char* data, size_t /*one*/, size_t size, void* transfer) {
-    constexpr std::string_view kName = "date:";
-    if (size > kName.size() && strncasecmp(data, kName.data(), kName.size()) == 0) {
-      const std::string value(data + kName.size(), data + size);
-      static_cast<Transfer*>(transfer)->date = curl().getdate(value.c_str(), nullptr);
-    }
+    constexpr size_t kMostHeaders = 200;
+    Headers& headers = static_cast<Transfer*>(transfer)->headers;
+    const std::string_view line(data, size);
+    const size_t colon = line.find(':');
+    if (colon == line.npos || headers.size() >= kMostHeaders) return size;
+    std::string name(line.substr(0, colon));
+    std::ranges::transform(name, name.begin(), [](unsigned char one) { return std::tolower(one); });
+    std::string_view value = line.substr(colon + 1, line.find_last_not_of(" \t\r\n") - colon);
+    value.remove_prefix(std::min(value.find_first_not_of(" \t"), value.size()));
+    headers[name] = value;
     return size;
+  }
+
+  static size_t send(char* into, size_t /*one*/, size_t most, void* transfer) try {
+    auto& self = *static_cast<Transfer*>(transfer);
+    const size_t size = std::min<uint64_t>(most, self.part.size - self.position);
+    self.part.file->read_at(self.part.offset + self.position,
+                            {reinterpret_cast<uint8_t*>(into), size});
+    self.position += size;
+    return size;
+  } catch (const Error&) {
+    return CURL_READFUNC_ABORT;
+  }
+
+  // libcurl begins again if the server had closed a connection that was kept.
+  static int seek(void* transfer, curl_off_t offset, int /*from_the_start*/) {
+    static_cast<Transfer*>(transfer)->position = offset;
+    return CURL_SEEKFUNC_OK;
   }
 
   static int report(void* transfer, curl_off_t /*to_receive*/, curl_off_t received,
@@ -86,7 +109,9 @@ struct Transfer {
   uint64_t longest_body = 0;
   Bytes body;
   curl_off_t moved = 0;
-  std::time_t date = 0;
+  Headers headers;
+  FilePart part;
+  uint64_t position = 0;  // In the part.
 };
 
 // The host and the target, as the server sees them.
@@ -105,19 +130,33 @@ std::pair<std::string, std::string> locate(const std::string& endpoint, const st
           (path == "/" ? "" : path) + target};
 }
 
-auto headers_of(const Request& request, const Account& account, std::time_t time) {
+std::pair<Bits256, std::string> digests_of(const Request& request, CallProgress& progress) {
+  if (request.body) return {sha256(*request.body), md5(*request.body)};
+  if (!request.part) return {sha256({}), ""};
+  Bytes piece;
+  return sha256_and_md5([&, rest = *request.part]() mutable -> ByteView {
+    piece.resize(std::min<uint64_t>(rest.size, kBufferBytes));
+    rest.file->read_at(rest.offset, piece);
+    rest.offset += piece.size();
+    rest.size -= piece.size();
+    ++progress.steps;
+    return piece;
+  });
+}
+
+auto headers_of(const Request& request, const Account& account, std::time_t skew,
+                CallProgress& progress) {
   const auto [host, target] = locate(account.endpoint, request.target);
+  const auto [hash, short_hash] = digests_of(request, progress);
+  Headers headers = request.headers;
+  headers["host"] = host;
   // The server checks the body against this hash, so it stores no bytes that changed on the way.
-  Headers headers{{"host", host},
-                  {"x-amz-content-sha256", to_hex(sha256(request.body.value_or(ByteView{})))}};
-  if (request.body) {
-    headers["content-type"] = "application/octet-stream";
-    // A bucket with Object Lock takes nothing without it.
-    if (const std::string digest = md5(*request.body); !digest.empty())
-      headers["content-md5"] = to_base64(digest);
-  }
+  headers["x-amz-content-sha256"] = to_hex(hash);
+  if (request.body || request.part) headers["content-type"] = "application/octet-stream";
+  // A bucket with Object Lock takes nothing without it.
+  if (!short_hash.empty()) headers["content-md5"] = to_base64(short_hash);
   if (!account.session_token.empty()) headers["x-amz-security-token"] = account.session_token;
-  sign(headers, request.method, target, account, time);
+  sign(headers, request.method, target, account, std::time(nullptr) + skew);
   curl_slist* list = nullptr;
   for (const auto& [name, value] : headers)
     list = curl().slist_append(list, fmt::format("{}: {}", name, value).c_str());
@@ -152,8 +191,10 @@ Connections::Connections(Account account) : account_(std::move(account)) {
 Response Connections::send(const Request& request, CallProgress& progress) {
   const std::time_t skew = skew_;
   Response response = send_once(request, skew, progress);
-  if ((response.status != 400 && response.status != 403) || response.date <= 0) return response;
-  const std::time_t found = response.date - std::time(nullptr);
+  if (response.status != 400 && response.status != 403) return response;
+  const std::time_t date = curl().getdate(response.headers["date"].c_str(), nullptr);
+  if (date <= 0) return response;
+  const std::time_t found = date - std::time(nullptr);
   if (std::abs(found - skew) < kHarmlessSkew) return response;
   skew_ = found;
   return send_once(request, found, progress);
@@ -165,7 +206,7 @@ Response Connections::send_once(const Request& request, std::time_t skew, CallPr
     curl().easy_setopt(handle.get(), option, value);
   };
   Transfer transfer{progress, std::max(request.longest_answer, kLongestError)};
-  const auto headers = headers_of(request, account_, std::time(nullptr) + skew);
+  const auto headers = headers_of(request, account_, skew, progress);
   set(CURLOPT_URL, (account_.endpoint + request.target).c_str());
   set(CURLOPT_PROTOCOLS_STR, "http,https");
   set(CURLOPT_DEFAULT_PROTOCOL, "https");
@@ -187,6 +228,16 @@ Response Connections::send_once(const Request& request, std::time_t skew, CallPr
     set(CURLOPT_POSTFIELDS, request.body->empty() ? "" : text_of(*request.body).data());
     set(CURLOPT_POSTFIELDSIZE_LARGE, static_cast<curl_off_t>(request.body->size()));
   }
+  if (request.part) {
+    transfer.part = *request.part;
+    set(CURLOPT_UPLOAD, 1L);
+    set(CURLOPT_INFILESIZE_LARGE, static_cast<curl_off_t>(request.part->size));
+    set(CURLOPT_READFUNCTION, &Transfer::send);
+    set(CURLOPT_READDATA, &transfer);
+    set(CURLOPT_SEEKFUNCTION, &Transfer::seek);
+    set(CURLOPT_SEEKDATA, &transfer);
+  }
+  if (std::string_view(request.method) == "HEAD") set(CURLOPT_NOBODY, 1L);
   if (const auto& range = request.range) {
     set(CURLOPT_RANGE,
         fmt::format("{}-{}", range->offset, range->offset + range->size - 1).c_str());
@@ -197,7 +248,7 @@ Response Connections::send_once(const Request& request, std::time_t skew, CallPr
   const CURLcode result = curl().easy_perform(handle.get());
   if (result == CURLE_WRITE_ERROR) throw Failure("the server sent more than was asked for");
   if (result != CURLE_OK) throw Failure("{}", curl().easy_strerror(result));
-  Response response{.body = std::move(transfer.body), .date = transfer.date};
+  Response response{.body = std::move(transfer.body), .headers = std::move(transfer.headers)};
   curl().easy_getinfo(handle.get(), CURLINFO_RESPONSE_CODE, &response.status);
 
   curl().easy_reset(handle.get());

@@ -1,8 +1,10 @@
 #pragma once
 
 #include <ctime>
+#include <map>
 #include <mutex>
 
+#include "base/system/file.h"
 #include "store/objects/blocking_objects.h"
 
 namespace ferry::s3 {
@@ -19,19 +21,30 @@ struct Account {
   std::string authorities_file;
 };
 
+using Headers = std::map<std::string, std::string>;  // By their names in lower case.
+
+// A body that is read from a file as it is sent.
+struct FilePart {
+  const File* file = nullptr;
+  uint64_t offset = 0;
+  uint64_t size = 0;
+};
+
 struct Request {
   const char* method = "GET";
   // The path and the query, in the form that is signed: escaped, and with the parameters sorted.
   std::string target;
   std::optional<ByteView> body;
   std::optional<ObjectStore::Range> range;
-  uint64_t longest_answer = 0;  // An error's own text may be longer.
+  uint64_t longest_answer = 0;   // An error's own text may be longer.
+  std::optional<FilePart> part;  // In place of `body`.
+  Headers headers;               // Besides those that every request has.
 };
 
 struct Response {
   long status = 0;
   Bytes body;
-  std::time_t date = 0;  // By the server's clock. It is positive if that is known.
+  Headers headers;
 };
 
 // Escapes a value for a query, or one part of a path.

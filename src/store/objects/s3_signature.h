@@ -1,13 +1,10 @@
 #pragma once
 
 #include <ctime>
-#include <map>
 
 #include "store/objects/s3_requests.h"
 
 namespace ferry::s3 {
-
-using Headers = std::map<std::string, std::string>;  // By their names in lower case.
 
 // Adds the date and Amazon's Signature Version 4, which covers all the headers. libcurl signs only
 // with this machine's time: given another, version 7.88 sends the date twice.

@@ -78,7 +78,7 @@ class Files(SequenceTest):
         self.assertEqual(modes, [0o775, 0o664])
         for name in ("ann", "bob"):
             self.ferry("token", "issue", name, "--secrets", farm.folder / "secrets", "-o", f"{name}.json")
-        number = self.send(self.walk, *ENDLESS, "--farm", "ann.json", frames="1-2")
+        number = self.send(self.walk, *ENDLESS, "--farm", "ann.json", frames="1-2", pattern="ann/#.exr")
         self.assertIn("ann's", self.ferry("cancel", number, "--farm", "bob.json", expect=2).stderr)
         self.ferry("cancel", number, "--farm", "ann.json")
 
