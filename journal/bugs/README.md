@@ -10,6 +10,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
+- [A dead leader's write can replace a later file in a bucket that has no conditional writes](late-write-to-a-bucket-without-conditions.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A sequence that is submitted again with its request key does not send its lost image](repeated-sequence-sends-no-lost-image.md)
@@ -46,7 +47,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Drains trusted a store that had failed over to a replica a few seconds behind](drain-trusts-a-lagging-replica.md)
 - [Drains trusted a store that came back from an outage with older contents](drain-trusts-a-store-that-came-back-older.md)
 - [Drains and repairs relied on a store that the farm knew to be gone](drain-trusts-a-store-that-is-gone.md)
+- [An earlier sequence wrote last, if it had another number for the same file](earlier-sequence-writes-last.md)
 - [A change that comes before the workers are heard keeps a leader's wrong clock](early-change-keeps-a-wrong-clock.md)
+- [An election moved the outputs](election-moves-the-outputs.md)
 - [One etcd member on a disk of an earlier cluster overwrote the other two](etcd-disk-of-an-earlier-cluster.md)
 - [One old etcd disk and one empty one lost a job in silence](etcd-old-and-empty-disks.md)
 - [The seal took a disk that had gone back in time for a good one](etcd-seal-misses-rollbacks.md)
@@ -65,6 +68,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md)
 - [The last workers left at once if the store was in any trouble, or they were not yet up](last-workers-give-up-on-a-troubled-store.md)
 - [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md)
+- [A cancelled sequence's or a dead leader's upload replaced a later file in a bucket](late-write-replaces-a-later-file.md)
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
 - [A double click removed two snapshots](live-double-click-removes-two.md)
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md)
@@ -114,6 +118,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Workers with notice did not wait for a last one that was restarted by SIGTERM](restart-by-sigterm-loses-regions.md)
 - [A restore on a mirror deleted the mirror's older backups](restore-deletes-a-mirrors-backups.md)
 - [Restoring an earlier backup spoils a later one](restore-spoils-a-later-backup.md)
+- [A restored or a replaced farm wrote its old sequences over later frames](restored-sequence-replaces-later-files.md)
 - [A shot that is submitted again fails for the images that it has just brought back](resubmitted-shot-fails.md)
 - [A repeated push or removal undid a later push](retry-undoes-later-push.md)
 - [A folder that was unmounted and mounted again within one call deceived the farm](share-flaps-within-a-call.md)
@@ -525,7 +530,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: security
 
+- [Any artist could replace another's finals, or hold up their sequence](artist-replaces-anothers-finals.md)
 - [An artist could take more than their share of the disks in three ways](artists-share-has-gaps.md)
+- [A backslash in a pattern led out of a bucket's prefix](backslash-leaves-the-outputs.md)
 - [One artist could fill small disks for good through the cache of summaries](bake-cache-fills-disks.md)
 - [An artist could forge another's blob](forged-blob.md)
 - [An artist could put her own texture into another's push](forged-summary.md)
@@ -583,6 +590,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A backlog kept its own scene off empty disks](backlog-keeps-its-scene-off.md)
 - [A backup kept a full store full](backup-keeps-a-full-store-full.md)
 - [One unreadable index locked a restored farm](bad-index-locks-a-restored-farm.md)
+- [An archived frame, or one of over 5 GB, paused its sequence for good](bucket-pauses-a-sequence-for-good.md)
 - [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md)
 - [A busy worker accepted connections more slowly than they came, and was put in quarantine](busy-worker-accepts-too-slowly.md)
 - [Cancelled tries shut a farm with a store for good](cancelled-tries-shut-the-farm.md)
@@ -590,6 +598,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that reached nobody changed places with its peers for ever, and no job ended](cut-off-worker-changes-places-for-ever.md)
 - [A job whose damaged counts passed its order was traced for ever](damaged-counts-pass-the-order.md)
 - [With a dead name server, an election took a minute, or never ended](dead-name-server-stalls-elections.md)
+- [A sequence was accepted though its deep file could never be written](deep-files-name-is-not-checked.md)
 - [`--denoise` with many layers stands still on workers of 512 MB](denoise-stalls-with-many-layers.md)
 - [`--denoise` delivers nothing while the store is down](denoise-waits-for-a-failing-store.md)
 - [A drain took the only workers that a job fitted](drain-leaves-no-worker-for-a-job.md)
@@ -763,6 +772,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The test of a replaced sky failed now and then](flaky-sky-test.md)
 - [A job that came first in line had no room at a small keeper](flood-gets-too-far-ahead.md)
 - [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
+- [Each frame listed its whole folder twice](frame-lists-its-whole-folder.md)
+- [Artists could not read the frames in a share of their group](frames-lose-the-shares-group.md)
 - [After a worker had frozen a few times, every later loss stopped the frame for half a minute](frozen-worker-teaches-patience.md)
 - [A scene on two full disks was said to have one copy](full-disks-are-called-one-copy.md)
 - [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md)

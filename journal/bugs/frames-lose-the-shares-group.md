@@ -1,6 +1,6 @@
 # Artists could not read the frames in a share of their group
 
-**Status:** fixed. **Kind:** broken promise. **Reproductions:** `operator/systemd_unit_makes_frames_unreadable`, the same in `specs`, and `specs/frames_lose_the_shares_group`.
+**Status:** fixed. **Kind:** broken promise. **Reproductions:** `operator/systemd_unit_makes_frames_unreadable`, the same in `specs`, `specs/frames_lose_the_shares_group` and `operator/killed_leader_leaves_a_private_folder`.
 
 **How it showed.** Under the shipped unit, a share of 2775 got folders of 2700 and frames of 600. If the coordinator's user was not in the share's group, the frames lost that group. A share of 777 got folders of 775.
 

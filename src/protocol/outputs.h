@@ -61,11 +61,11 @@ class OutputPaths {
 
 // A sequence's place among all that write to some outputs. Each file has its writer's, so the order
 // outlasts any farm's records. See journal/one-last-writer.md.
-struct Rank {
+struct WriterRank {
   // It is false wherever that is in doubt, since a sequence leaves a later one's file alone. After
   // a restore the clocks may be wrong, and the count may have been taken in a copy of the store. So
   // both must agree.
-  bool is_after(const Rank& other) const {
+  bool is_after(const WriterRank& other) const {
     return farm == other.farm && restores >= other.restores && number > other.number;
   }
 
@@ -84,7 +84,7 @@ class Outputs {
     std::string location;  // Of the farm's outputs, as `normal_store_location` gives it.
     std::string artist;
     bool replaces_only_own_files = false;
-    Rank rank;
+    WriterRank rank;
   };
   struct Target {
     Writer writer;

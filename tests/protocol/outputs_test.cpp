@@ -46,14 +46,14 @@ TEST(OutputPaths, AgreeWithAListOfEveryPath) {
   EXPECT_GT(sharing, 100);
 }
 
-TEST(Rank, IsAfterAnotherOnlyWhereTheClockAndTheRestoresAgree) {
-  const Rank rank{.farm = 1, .restores = 1, .number = 10};
-  EXPECT_TRUE((Rank{1, 1, 11}.is_after(rank)));
-  EXPECT_TRUE((Rank{1, 2, 11}.is_after(rank)));
+TEST(WriterRank, IsAfterAnotherOnlyWhereTheClockAndTheRestoresAgree) {
+  const WriterRank rank{.farm = 1, .restores = 1, .number = 10};
+  EXPECT_TRUE((WriterRank{1, 1, 11}.is_after(rank)));
+  EXPECT_TRUE((WriterRank{1, 2, 11}.is_after(rank)));
   EXPECT_FALSE(rank.is_after(rank));
-  EXPECT_FALSE((Rank{1, 0, 99}.is_after(rank))) << "the replaced farm's clock was ahead";
-  EXPECT_FALSE((Rank{1, 2, 9}.is_after(rank))) << "the farm was restored from an old copy";
-  EXPECT_FALSE((Rank{2, 1, 11}.is_after(rank)));
+  EXPECT_FALSE((WriterRank{1, 0, 99}.is_after(rank))) << "the replaced farm's clock was ahead";
+  EXPECT_FALSE((WriterRank{1, 2, 9}.is_after(rank))) << "the farm was restored from an old copy";
+  EXPECT_FALSE((WriterRank{2, 1, 11}.is_after(rank)));
 }
 
 }  // namespace

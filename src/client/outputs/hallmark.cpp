@@ -93,7 +93,7 @@ BlobId hash_of_file(const ReadableBytes& file, std::optional<uint64_t> place,
 }  // namespace
 
 std::string Hallmark::blank(const Outputs::Target& target) {
-  const Rank& rank = target.writer.rank;
+  const WriterRank& rank = target.writer.rank;
   return fmt::format("{}:{}:{:016x}:{:08x}:{:016x}:{}:{}", target.recipe.hex(), BlobId().hex(),
                      rank.farm, rank.restores, rank.number, digits_of_path(target.path),
                      digits_of_artist(target.writer.artist));
@@ -126,9 +126,9 @@ bool Hallmark::shows(const BlobId& recipe) const {
 
 bool Hallmark::can_be_sealed_again() const { return !offset_ || text_.size() == kHallmarkBytes; }
 
-std::optional<Rank> Hallmark::rank() const {
+std::optional<WriterRank> Hallmark::rank() const {
   if (kPathField.in(text_) != digits_of_path(path_)) return std::nullopt;
-  return Rank{kFarmField.number_in(text_), static_cast<uint32_t>(kRestoresField.number_in(text_)),
+  return WriterRank{kFarmField.number_in(text_), static_cast<uint32_t>(kRestoresField.number_in(text_)),
               kRankField.number_in(text_)};
 }
 

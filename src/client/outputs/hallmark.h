@@ -27,7 +27,7 @@ class Hallmark {
   // It reads the whole file, unless the recipe is another.
   bool shows(const BlobId& recipe) const;
   bool can_be_sealed_again() const;
-  std::optional<Rank> rank() const;
+  std::optional<WriterRank> rank() const;
   bool is_of(const std::string& artist) const;
 
  private:

@@ -1,7 +1,11 @@
+#include <fcntl.h>
+#include <sys/file.h>
+
 #include <condition_variable>
 #include <set>
 
 #include "client/outputs/output_place.h"
+#include "client/outputs/share_entries.h"
 #include "protocol/outputs.h"
 #include "store/objects/s3_files.h"
 
@@ -9,6 +13,34 @@ namespace ferry {
 namespace {
 
 constexpr int kTriesAtAChangingObject = 3;
+constexpr const char* kScratchName = "ferry-frame";
+
+// Returns nothing if another holds the folder's lock, or it is not this user's to open.
+std::optional<File> lock_scratch(const std::filesystem::path& folder) {
+  File lock(folder, ::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (::flock(lock.descriptor(), LOCK_EX | LOCK_NB) != 0) return std::nullopt;
+  return lock;
+}
+
+// A scratch folder that is not locked is a killed coordinator's.
+void remove_dead_scratch() {
+  std::error_code error;
+  for (const auto& entry :
+       std::filesystem::directory_iterator(std::filesystem::temp_directory_path(), error)) {
+    if (entry.path().filename().native().starts_with(fmt::format(".{}.", kScratchName)) &&
+        lock_scratch(entry.path()))
+      std::filesystem::remove_all(entry.path(), error);
+  }
+}
+
+// Returns the file, which no longer has a name, and its label.
+std::pair<File, std::string> make_in_scratch(const OutputPlace::Replacement& replacement) {
+  const Draft scratch(std::filesystem::temp_directory_path() / kScratchName);
+  if (::mkdir(scratch.path().c_str(), S_IRWXU) != 0) fail_on_entry(scratch.path(), "create");
+  const std::optional<File> lock = lock_scratch(scratch.path());
+  std::string label = replacement.make(scratch.path() / "frame");
+  return {File::open(scratch.path() / "frame"), std::move(label)};
+}
 
 // A frame is made in the system's temporary folder, and sent from there on the condition that the
 // object is still the one that was judged. So a request that comes after a later file does nothing.
@@ -33,10 +65,8 @@ class OutputBucket final : public OutputPlace {
   void settle(const std::string& path) override { const UploadTurn turn(*this, path); }
 
   void put(const std::string& path, const Replacement& replacement) override {
-    const TemporaryDraft scratch;
-    const std::filesystem::path draft = scratch.path() / "frame";
-    const std::string label = replacement.make(draft);
-    const File file = File::open(draft);
+    if (!has_swept_.test_and_set()) remove_dead_scratch();
+    const auto [file, label] = make_in_scratch(replacement);
     const UploadTurn turn(*this, path);
     S3Files::Upload upload{file, label};
     for (int tries = 0; tries < kTriesAtAChangingObject; ++tries) {
@@ -87,6 +117,7 @@ class OutputBucket final : public OutputPlace {
   }
 
   const S3Files files_;
+  std::atomic_flag has_swept_;
   std::mutex mutex_;
   std::condition_variable upload_ended_;
   std::set<std::string> uploading_;

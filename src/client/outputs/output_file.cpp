@@ -5,7 +5,7 @@
 namespace ferry {
 
 bool OutputFile::is_later(const Hallmark& hallmark) const {
-  const std::optional<Rank> rank = hallmark.rank();
+  const std::optional<WriterRank> rank = hallmark.rank();
   return rank && rank->is_after(target_.writer.rank);
 }
 
@@ -40,7 +40,7 @@ OutputFile::State OutputFile::look() const {
       state = State::kLater;
       return;
     }
-    const Rank rank = hallmark.rank().value_or(Rank{});
+    const WriterRank rank = hallmark.rank().value_or(WriterRank{});
     takes_its_rank = target_.abandoned > (rank.farm == target_.writer.rank.farm ? rank.number : 0);
     if ((!takes_its_rank || hallmark.can_be_sealed_again()) && hallmark.shows(target_.recipe))
       state = State::kUnchanged;

@@ -34,7 +34,7 @@ class Sequence : public RecordedSequence {
   // Whether the two have a file in common. Both must be unfinished.
   bool shares_a_file_with(const Sequence& other) const;
   // Among the sequences of one farm, a later one has a higher number.
-  Rank rank() const;
+  WriterRank rank() const;
 
   // Takes over a job that an earlier leader made. Returns false if it has no use for the job.
   bool adopt(const pb::JobRecord& job);

@@ -43,7 +43,7 @@ void SequenceBoard::check_files_are_free(const pb::SubmitRequest& request,
 std::string Sequence::path_of(uint32_t place) const { return paths_.at(frames_[place]); }
 
 // A sequence of release 0.3.0 has no rank, and comes before all that have one.
-Rank Sequence::rank() const {
+WriterRank Sequence::rank() const {
   return {context_.leader.farm.id(), intended_.restores(),
           intended_.rank() != 0 ? intended_.rank() : intended_.place()};
 }

@@ -1,5 +1,8 @@
 """One path has one last writer: the later sequence, whatever became of the earlier one."""
 
+import os
+import unittest.mock
+
 from harness import read_exr
 from local_farm import PATIENCE_SECONDS, wait_until
 from sequences import SequenceTest
@@ -120,6 +123,15 @@ class InABucket(LastWriterTest):
         self.outputs.mkdir()
         (self.outputs / "a.exr").write_bytes(self.bucket["a.exr"])
         self.assertEqual(self.samples_in("a.exr"), 4)
+
+    def test_a_dead_leader_leaves_no_frame_in_its_temporary_folder(self):
+        temporary = self.folder / "temporary"
+        (temporary / ".ferry-frame.1.draft").mkdir(parents=True)
+        (temporary / ".ferry-frame.1.draft/frame").write_text("half made")
+        self.enterContext(unittest.mock.patch.dict(os.environ, TMPDIR=str(temporary)))
+        self.start_with_bucket()
+        self.order_held(1, "a.exr")
+        self.assertEqual(list(temporary.rglob("frame")), [])
 
     def test_an_archived_frame_is_replaced(self):
         self.start_with_bucket()
