@@ -128,8 +128,9 @@ bool Hallmark::can_be_sealed_again() const { return !offset_ || text_.size() == 
 
 std::optional<WriterRank> Hallmark::rank() const {
   if (kPathField.in(text_) != digits_of_path(path_)) return std::nullopt;
-  return WriterRank{kFarmField.number_in(text_), static_cast<uint32_t>(kRestoresField.number_in(text_)),
-              kRankField.number_in(text_)};
+  return WriterRank{kFarmField.number_in(text_),
+                    static_cast<uint32_t>(kRestoresField.number_in(text_)),
+                    kRankField.number_in(text_)};
 }
 
 bool Hallmark::is_of(const std::string& artist) const {
