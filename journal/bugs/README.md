@@ -802,6 +802,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Of several stuck jobs, only the first said why](job-behind-a-stall-has-no-reason.md)
 - [Karma's albedo and Cryptomatte were refused](karma-stock-layers-were-refused.md)
 - [Keys that the guide allows stopped a sequence after its first frame](keys-refused-in-mid-sequence.md)
+- [A killed leader left frames in its temporary folder](killed-leader-leaves-frames-in-its-temporary-folder.md)
 - [Some harmless attributes of other renderers were refused](labels-for-renderers-are-refused.md)
 - [`ferry render` passes a `--memory` that has no room for the image, and says nothing](large-frame-passes-memory.md)
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
