@@ -8,7 +8,7 @@
 
 **Cause.** The command took the end of one sequence for a refused frame. The farm looked at a pass's paths only when its first frame came.
 
-**Fix.** The command leaves out a pass that has ended, sends the others, and then exits 1. Before it sends anything, it asks the farm about the later passes' paths, with `only_checks`.
+**Fix.** The command leaves out a pass that has ended, sends the others, and then exits 1. Before it sends anything, it asks the farm about the later passes' paths and first frames, with `only_checks`.
 
 **Test.** `system.usd_passes.OnAFarm.test_a_bad_path_of_any_pass_stops_all_and_a_cancel_stops_only_its_own`, which fails without the fix.
 

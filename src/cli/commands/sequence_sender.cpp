@@ -61,15 +61,24 @@ size_t SequenceSender::furthest_behind() const {
   return std::ranges::min_element(sequences_, {}, &Sequence::next) - sequences_.begin();
 }
 
-// So that a path of the last pass that the farm refuses costs no tracing of the first.
-void SequenceSender::check_later_passes(FarmClient& farm) const {
-  for (const Sequence& one : std::span(sequences_).subspan(1)) {
-    pb::ApiRequest request;
-    pb::SubmitRequest& submit = *request.mutable_submit() = order_.request();
-    submit.set_request_key(one.request_key);
-    *submit.mutable_sequence() = one.terms;
-    submit.mutable_sequence()->set_only_checks(true);
-    farm.call(request);
+// It brings that frame as the pass's next.
+pb::SubmitRequest SequenceSender::request_for(const Frame& frame, size_t pass) const {
+  const Sequence& own = sequences_[pass];
+  pb::SubmitRequest request = frame.request;
+  request.set_request_key(own.request_key);
+  pb::SequenceOrder& order = *request.mutable_sequence() = own.terms;
+  order.set_first(own.next);
+  order.add_shots()->swap(*request.mutable_shot());
+  return request;
+}
+
+// So that a last pass which the farm refuses costs no tracing of the first.
+void SequenceSender::check_later_passes(FarmClient& farm, const Source& source) const {
+  for (size_t pass = 1; pass < sequences_.size(); ++pass) {
+    const Frame first = source.read(pass, frames_.front());
+    pb::SubmitRequest request = request_for(first, pass);
+    request.mutable_sequence()->set_only_checks(true);
+    submit_job(farm, std::move(request), *first.images);
   }
 }
 
@@ -91,7 +100,6 @@ void SequenceSender::cancel_all(FarmClient& farm) const {
 
 std::vector<uint32_t> SequenceSender::send(FarmClient& farm, const Source& source) {
   if (look_up_farm(farm).outputs().empty() && !order_.may_be_a_retry()) throw BadInput(kNoOutputs);
-  check_later_passes(farm);
   const std::string resume =
       fmt::format("Repeat this with --request-key {} to go on from there.", order_.request_key());
   const OnInterruption note = say_if_interrupted("The farm may have some frames. " + resume);
@@ -125,6 +133,7 @@ void SequenceSender::send_all(FarmClient& farm, const Source& source) {
       continue;
     }
     try {
+      if (!has_begun()) check_later_passes(farm, source);
       send_some(farm, source, furthest_behind());
       pushes = 1;
       has_nothing_to_wait_for_ = false;
@@ -140,12 +149,9 @@ void SequenceSender::send_all(FarmClient& farm, const Source& source) {
 void SequenceSender::send_some(FarmClient& farm, const Source& source, size_t pass) {
   Sequence& own = sequences_[pass];
   const Frame first = source.read(pass, frames_[own.next]);
-  pb::SubmitRequest request = first.request;
-  request.set_request_key(own.request_key);
-  pb::SequenceOrder& order = *request.mutable_sequence() = own.terms;
-  order.set_first(own.next);
-  size_t bytes = request.shot().size();
-  order.add_shots()->swap(*request.mutable_shot());
+  pb::SubmitRequest request = request_for(first, pass);
+  pb::SequenceOrder& order = *request.mutable_sequence();
+  size_t bytes = order.shots(0).size();
   for (size_t next = own.next + 1;
        own.next > 0 && next < frames_.size() && bytes < kMostShotBytesInARequest &&
        source.has_the_same_scene(frames_[next]);

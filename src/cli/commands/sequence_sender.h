@@ -64,7 +64,8 @@ class SequenceSender {
   size_t furthest_behind() const;
   int next_frame() const { return frames_[sequences_[furthest_behind()].next]; }
   bool has_begun() const { return sequences_.front().next > 0; }
-  void check_later_passes(FarmClient& farm) const;
+  void check_later_passes(FarmClient& farm, const Source& source) const;
+  pb::SubmitRequest request_for(const Frame& frame, size_t pass) const;
   void cancel_all(FarmClient& farm) const;
   void send_some(FarmClient& farm, const Source& source, size_t pass);
   void send_all(FarmClient& farm, const Source& source);

@@ -31,7 +31,6 @@ struct ApiHandler::SequenceRequest {
   Instant due;                    // By then the client has been told to ask again.
 };
 
-// Outputs that hang must not stop a submit, so they are given only a moment to object.
 void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) {
   if (request.supersedes() != 0 || request.transient())
     throw BadInput("a sequence cannot be transient, or supersede a job");
@@ -46,25 +45,33 @@ void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) 
   const auto asked = std::make_shared<const SequenceRequest>(
       SequenceRequest{std::move(request), std::move(frames), std::move(digests),
                       context_.runtime.now() + Reply::kTimeout});
-  const auto go_on = [this, asked, reply] {
-    if (asked->request.sequence().only_checks()) return reply.send({});
-    take_frames(asked, asked->first(), reply);
-  };
-  if (twin != nullptr) return go_on();
+  if (twin != nullptr) return take_frames(asked, asked->first(), reply);
 
-  const std::shared_ptr<Outputs>& outputs = context_.options.outputs;
-  if (!outputs) throw BadInput(kNoOutputs);
+  if (context_.farm.outputs().empty()) throw BadInput(kNoOutputs);
+  check_is_plain_path(asked->request.sequence().write());
+  sequences_.check_files_are_free(asked->request, asked->request.sequence());
+  take_frames(asked, asked->first(), reply);
+}
+
+// Outputs that hang must not stop a submit, so they are given only a moment to object. The first
+// frame's shot says whether there are deep files too.
+void ApiHandler::inspect_outputs(const std::shared_ptr<const SequenceRequest>& asked,
+                                 const std::shared_ptr<const NewReel>& reel, const Reply& reply) {
   const auto is_judged = std::make_shared<bool>(false);
-  const Outputs::Done judge =
-      lifetime_.guard(reply.catching([go_on, is_judged](const Outputs::Answer& answer) {
+  const Outputs::Done judge = lifetime_.guard(
+      reply.catching([this, asked, reel, reply, is_judged](const Outputs::Answer& answer) {
         if (*is_judged) return;
         *is_judged = true;
         if (!answer.trouble.empty()) throw BadInput("{}", answer.trouble);
-        go_on();
+        secure_reel(asked, reel, reply);
       }));
-  pb::SequenceOrder order = asked->request.sequence();
+  const pb::SubmitRequest& request = asked->request;
+  pb::SequenceOrder order = request.sequence();
   order.clear_shots();
-  outputs->inspect(std::move(order), judge);
+  context_.options.outputs->inspect(
+      {.writer = {context_.farm.outputs(), request.artist(), request.replaces_only_own_files()},
+       .bare_shot = reel->first.record.bare_shot()},
+      std::move(order), kReportingTime, judge);
   context_.runtime.after(kReportingTime, [judge] { judge({}); });
 }
 
@@ -102,7 +109,9 @@ void ApiHandler::take_frames(const std::shared_ptr<const SequenceRequest>& asked
   scene.require_readable();
   const auto take = lifetime_.guard(reply.catching([this, asked, reply](Result<NewReel> reel) {
     if (!reel.value) throw BadInput("{}", reel.error);
-    secure_reel(asked, std::make_shared<const NewReel>(std::move(*reel.value)), reply);
+    const auto made = std::make_shared<const NewReel>(std::move(*reel.value));
+    if (sequences_.twin_of(asked->request) == nullptr) return inspect_outputs(asked, made, reply);
+    secure_reel(asked, made, reply);
   }));
   library_.load_index(
       scene.record().index(), reply,
@@ -140,12 +149,15 @@ void ApiHandler::secure_reel(const std::shared_ptr<const SequenceRequest>& asked
   const pb::JobRecord& needs = reel->record.needs();
   const Sequence* twin = sequences_.twin_of(asked->request);
   const bool is_repeated = twin != nullptr && first_of(reel->record) < twin->intended().sent();
-  if (!is_repeated) {
-    sequences_.check_size(asked->request, *reel);
-    // As for a job, what the farm has lost is stored again even if it has no room for the rest.
-    if (membership_.can_take_new_data() && !board_.awaits_a_blob_of(needs))
-      sequences_.check_room(asked->request, *reel);
+  if (!is_repeated) sequences_.check_size(asked->request, *reel);
+  if (asked->request.sequence().only_checks()) {
+    pb::ApiResponse response;
+    response.mutable_job();
+    return reply.send(std::move(response));
   }
+  // As for a job, what the farm has lost is stored again even if it has no room for the rest.
+  if (!is_repeated && membership_.can_take_new_data() && !board_.awaits_a_blob_of(needs))
+    sequences_.check_room(asked->request, *reel);
   const auto accept = [this, asked, reel](const Reply& holding) {
     take_frames(asked, accept_reel(*asked, *reel), holding);
   };

@@ -43,6 +43,8 @@ bool Sequence::adopt(const pb::JobRecord& job) {
   Frame& frame = in_hand_.at(place);
   if (frame.job != 0) return false;
   frame.job = job.number();
+  widen(*intended_.mutable_sizes()->mutable_largest(), size_of(job));
+  keep_room();
   return true;
 }
 

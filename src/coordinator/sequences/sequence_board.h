@@ -42,11 +42,15 @@ class SequenceBoard {
   // Makes a sequence that writes the files of a finished one again, with more samples. The request
   // must have no twin.
   uint32_t refine(const pb::SubmitRequest& request);
+  // Throws BadInput if the request may replace only its artist's files, and another artist's
+  // sequence is to write one of the order's. It is in sequence_files.cpp, as is `give_rank`.
+  void check_files_are_free(const pb::SubmitRequest& request, const pb::SequenceOrder& order) const;
 
  private:
   // For the frames of all the sequences that are kept, each of which has a digest of eight bytes.
   static constexpr uint32_t kMostKeptFrames = 4'000'000;
 
+  void give_rank(pb::SequenceRecord& record);
   void load(const Election::Entries& entries);
   Sequence& make(pb::SequenceRecord record, Election::Writes& writes);
   void cancel_what_it_replaces(const Sequence& sequence);
