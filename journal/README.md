@@ -69,6 +69,7 @@ the commits that it cites.
 | [light-cache-on-the-farm](light-cache-on-the-farm.md) | How do 400 workers turn their training tiles into one table, exactly and under faults? | They fold it by shards along the relay grid, in calls that are pure functions, and whatever is lost is made again. | 0.55 s from the training's last ray until all of 400 simulated workers trace the frame |
 | [one-last-writer](one-last-writer.md) | How does the later of two sequences keep a file, whatever becomes of the earlier? | Each file says who wrote it and at what rank, and a file is replaced only if it is still the one that was judged. | Beside 99,000 other files a frame takes 6 ms of the leader's time, as in an empty folder |
 | [overloaded-farm-symptoms](overloaded-farm-symptoms.md) | Why were submits slow, and a job still, after a freeze? | A submit waited for a frozen worker, and now asks another. The job was queued behind thirty others. | 4 s at worst to acknowledge |
+| [sequence-admission](sequence-admission.md) | How can an acknowledged sequence be sure to end, without holding room for all its frames? | It is admitted as one job of the size of its largest frame, and keeps that job's room. Further frames at once are a bonus. | 18 reproductions of hangs and passed limits had this one root |
 | [sequence-keys](sequence-keys.md) | How does the farm know that a repeated submit is the same sequence? | It keeps a digest of each frame's scene and shot, and a repeat sends every frame again. | 8 bytes of etcd for a frame |
 | [sequences](sequences.md) | How does a farm render and write thousands of frames as one order? | A record of its own keeps three ordinary jobs in the queue, and a client inside the leader's process writes each file. | Workers are busy for 97% of a sequence of 2.5 s frames, in the simulator |
 | [several-scenes](several-scenes.md) † | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |

@@ -12,7 +12,6 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A dead leader's write can replace a later file in a bucket that has no conditional writes](late-write-to-a-bucket-without-conditions.md)
-- [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
@@ -105,6 +104,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that was sent SIGTERM trusted a store that had failed over to a replica a few seconds behind](notice-trusts-a-lagging-replica.md)
 - [After a restore, a worker of the old farm undoes what the new one has acknowledged](old-worker-undoes-push-after-restore.md)
 - [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
+- [A cancel of one pass cancelled the others, and a bad path of a later pass was found late](one-pass-stops-the-others.md)
 - [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
 - [The pages knew lights and jobs by their place in a list](pages-match-by-position.md)
 - [Two passes wrote the same files if their products spelt the frame differently](passes-overwrite-one-another.md)
@@ -601,6 +601,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Fixed: hangs
 
 - [An abandoned push held up a drain](abandoned-push-blocks-drain.md)
+- [An acknowledged sequence stopped when its room was taken, or a small worker joined](acknowledged-sequence-loses-its-room.md)
 - [A backlog kept its own scene off empty disks](backlog-keeps-its-scene-off.md)
 - [A backup kept a full store full](backup-keeps-a-full-store-full.md)
 - [One unreadable index locked a restored farm](bad-index-locks-a-restored-farm.md)
@@ -615,12 +616,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A sequence was accepted though its deep file could never be written](deep-files-name-is-not-checked.md)
 - [`--denoise` with many layers stands still on workers of 512 MB](denoise-stalls-with-many-layers.md)
 - [`--denoise` delivers nothing while the store is down](denoise-waits-for-a-failing-store.md)
+- [A sequence that nobody could denoise was acknowledged and traced, and never written](denoised-sequence-is-never-written.md)
 - [A drain took the only workers that a job fitted](drain-leaves-no-worker-for-a-job.md)
 - [A bake task kept the compute threads from frames for minutes](endless-bake-task.md)
 - [A job with very costly rays kept the compute threads, even after it was cancelled](endless-turn.md)
 - [Ordinary use filled etcd, and nothing cleared its alarm](etcd-fills-up.md)
 - [`farm up` waited a minute and failed, for want of `farm.json` or with a new `ca.pem`](farm-up-waits-in-vain.md)
 - [Repairs stood still for 20 s after both holders of a blob had gone](fetch-waits-for-lost-holders.md)
+- [Finished sequences kept every place for scenes, and could not be removed](finished-sequences-shut-out-pushes.md)
 - [Another farm's tile state with more samples stopped a job](foreign-state-past-end.md)
 - [A new etcd cluster did not form if one member was late, and another was killed before it had sealed its log](founder-killed-before-its-seal.md)
 - [A new etcd cluster never formed if its first member was killed as it started](founding-stops-after-a-kill.md)
@@ -642,6 +645,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A large network took minutes to read](large-networks-read-slowly.md)
 - [`ferry render` all but hung on a region whose masks were larger than `--memory`](large-region-read-for-every-ray.md)
 - [While losses were reported all the time, rays that were only late were traced again and again](late-rays-are-taken-for-lost.md)
+- [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [A leader that alone cannot reach the store keeps the lead](leader-without-the-store-keeps-the-lead.md)
 - [One coordinator's bad `tokens` file shut out every client](leader-without-tokens.md)
 - [A link that dropped large packets stalled frames and pushes](link-drops-large-packets.md)
@@ -688,6 +692,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One stray object with an odd key stops all collection in an S3 store](s3-odd-key-stops-collection.md)
 - [1,024 animated frames closed the farm to new scenes for good](scene-limit-never-frees.md)
 - [A stored scene's second copy took the room of its only job](second-copy-takes-the-only-jobs-room.md)
+- [A sequence added little or nothing to the backlog, and waited for workers that were gone](sequence-never-wakes-an-empty-farm.md)
+- [The shots of sequences and refinements filled the disks and etcd](sequences-shots-are-not-counted.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
 - [A finished tile was not copied while its first keeper was blamed for a stall](shunned-keeper-hides-its-tile.md)
 - [Clocks that are 20 minutes off shut a farm with an S3 store](skewed-clock-shuts-an-s3-store.md)
@@ -877,6 +883,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [pbrt's portal was ignored with no warning](pbrt-portal-ignored-in-silence.md)
 - [A print was refused if an object or a material was named `keys`](print-of-keys-is-refused.md)
 - [A print with a crop was refused at a smaller resolution](print-with-a-crop-cannot-shrink.md)
+- [Each higher priority, and each pause, gave an artist three more frames in the queue](priorities-multiply-a-sequences-frames.md)
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md)
 - [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
 - [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)

@@ -162,8 +162,7 @@ void Lighter::consider(const pb::JobInfo& job) {
 }
 
 // The farm asks for a shot to be submitted again if it has lost every copy of the shot's image.
-// This makes only the uploads. A real client needs a second sequence for those, and so a place in
-// the queue: see journal/bugs/repeated-sequence-sends-no-lost-image.md.
+// This makes only the uploads, which a real client makes as it repeats its submit.
 void Lighter::send_lost_images() {
   images_ = {};
   for (const pb::FrameRun& run : seen_.sequence().strip()) {

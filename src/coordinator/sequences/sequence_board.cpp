@@ -33,7 +33,8 @@ pb::SequenceRecord new_sequence_record(const pb::SubmitRequest& request) {
 SequenceBoard::SequenceBoard(LeaderContext& context, const Membership& membership,
                              BlobDirectory& directory, SceneLibrary& library, JobBoard& board,
                              const Election::Entries& entries, Runtime::Task on_news)
-    : membership_(membership), context_{context, directory, library, board, std::move(on_news), sequences_} {
+    : membership_(membership), context_{context, directory,          library,
+                                        board,   std::move(on_news), sequences_} {
   board.is_a_sequence = [this](uint32_t number) { return sequences_.contains(number); };
   load(entries);
   for (auto& [number, sequence] : sequences_) {
