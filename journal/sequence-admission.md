@@ -41,6 +41,7 @@ To count all the jobs first keeps the promise of three, but an urgent sequence w
 ## Wrong guesses
 
 - A frame that cannot be traced takes none of the three places, so that it stops no other. Once frames could enter with no worker up, every sequence entered six, and all would have run when the workers came. A frame that finds no place is now paused.
+- A job leaves the queue as soon as its end is on its way to etcd. At first its sequence took the place back only once that had committed, and in between another job took it. The simulator found that, with seed 1038 of `--sequences`.
 - A small worker that joins while a sequence is being sent would have refused its later frames, and so cancelled it. Only the first reel must suit the smallest worker.
 
 ## What is left

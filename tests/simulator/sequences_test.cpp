@@ -168,6 +168,21 @@ TEST_F(FarmWithOnePlace, TakesTheRestOfASequenceWhoseFirstFrameFillsTheQueue) {
   EXPECT_EQ(ask_about_the_farm().room().unfinished_jobs(), 1U);
 }
 
+TEST_F(FarmWithOnePlace, GivesItToNobodyBetweenTheFramesOfASequence) {
+  time_a_draft();
+  const Lighter& lighter = send({.key = "ann/walk", .frames = 12, .shot = tiny_shot});
+  ASSERT_TRUE(run_until([&] { return lighter.seen().job() != 0; }, 10s)) << lighter.describe();
+  pb::ApiRequest request;
+  pb::SubmitRequest& submit = *request.mutable_submit();
+  submit.set_request_key("bob/eager");
+  submit.set_artist("bob");
+  submit.set_scene(toy_scenes().front().index->id().hex());
+  submit.set_shot(shot_to_json(panning_shot(0, 2, 1)));
+  ask(request);  // It asks again as soon as it is refused.
+  request.mutable_job()->set_job(lighter.seen().job());
+  EXPECT_EQ(ask(request).job().state(), pb::JobInfo::DONE);
+}
+
 TEST_F(FarmWithOutputs, TakesLittleOfEtcdForTheShotsOfAPanAndWritesOnlyWhatChanged) {
   folder_.is_away = true;
   const auto one_pose = [](uint32_t) { return 0U; };

@@ -221,7 +221,7 @@ std::vector<Retention::UnusedRoom> Retention::unused_rooms(
   const auto unfinished = [&](uint32_t number) -> const pb::JobRecord* {
     if (arriving.contains(number)) return &arriving.at(number);
     const auto job = jobs_.find(number);
-    return job == jobs_.end() || job->second.has_ended() ? nullptr : &job->second.record();
+    return job == jobs_.end() || job->second.is_ending() ? nullptr : &job->second.record();
   };
   std::vector<UnusedRoom> unused;
   for (const auto& [number, room] : sequences.all()) {

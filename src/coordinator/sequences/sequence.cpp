@@ -175,6 +175,11 @@ void Sequence::try_later(Frame& frame, const std::string& trouble) {
   frame.next_try = context_.leader.runtime.now() + backed_off(kFirstRetry, frame.failures++);
 }
 
+// That is no trouble, since the frame has room once the sequence's other jobs have gone.
+void Sequence::await_room(Frame& frame) {
+  frame.next_try = context_.leader.runtime.now() + backed_off(kFirstRetry, frame.failures++);
+}
+
 void Sequence::start_again(Frame& frame) {
   context_.discard(std::exchange(frame.job, 0));
   go_on(frame, Step::kRead);
@@ -217,8 +222,8 @@ void Sequence::enter(uint32_t place, const Frame& frame) {
     record.set_paused(intended_.paused());
     try {
       same.job = context_.board.add_frame(std::move(record), same.order.shot, same.order.packed);
-    } catch (const Error& refusal) {
-      return try_later(same, refusal.what());
+    } catch (const Error&) {
+      return await_room(same);
     }
     same.order = {};
     if (!paced_since_) {

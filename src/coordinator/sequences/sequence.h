@@ -95,6 +95,7 @@ class Sequence : public RecordedSequence {
   auto resuming(uint32_t place, Then then);
   void go_on(Frame& frame, Step step);
   void try_later(Frame& frame, const std::string& trouble);
+  void await_room(Frame& frame);
   void start_again(Frame& frame);
   void read(uint32_t place);
   void enter(uint32_t place, const Frame& frame);

@@ -108,8 +108,8 @@ void Sequence::try_to_enter(uint32_t place, Frame& frame, Allowance& allowance) 
   try {
     if (!context_.board.rooms().jobs_of(number()).empty())
       context_.board.check_room(frame.order.record);
-  } catch (const Error& refusal) {
-    return try_later(frame, refusal.what());
+  } catch (const Error&) {
+    return await_room(frame);
   }
   if (!take_a_place(allowance)) return;
   if (is_extra) --allowance.extras;
