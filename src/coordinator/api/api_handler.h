@@ -38,12 +38,14 @@ class ApiHandler {
   void submit(pb::SubmitRequest request, const Reply& reply);
   void complete_shot(pb::SubmitRequest request, const Reply& reply);  // api_handler_shots.cpp
   void submit_frame(const pb::SubmitRequest& request, const Reply& reply);
-  // These five are in api_handler_sequences.cpp.
+  // These six are in api_handler_sequences.cpp.
   void submit_sequence(pb::SubmitRequest request, const Reply& reply);
   void take_frames(const std::shared_ptr<const SequenceRequest>& asked, uint32_t place,
                    const Reply& reply);
   uint32_t pass_repeated_frames(const SequenceRequest& asked, const Sequence& twin, uint32_t place);
   uint32_t accept_reel(const SequenceRequest& asked, const NewReel& reel);
+  void inspect_outputs(const std::shared_ptr<const SequenceRequest>& asked,
+                       const std::shared_ptr<const NewReel>& reel, const Reply& reply);
   void secure_reel(const std::shared_ptr<const SequenceRequest>& asked,
                    const std::shared_ptr<const NewReel>& reel, const Reply& reply);
   void refine(const pb::SubmitRequest& request, const Reply& reply);
