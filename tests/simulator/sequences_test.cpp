@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <malloc.h>
 
+#include "shading/shot/shot_json.h"
 #include "simulator/calm_farm.h"
 #include "simulator/lighter.h"
 
