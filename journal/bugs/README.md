@@ -12,6 +12,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
+- [A user of an etcd member's machine can use up etcd's descriptors](local-user-reaches-etcds-own-ports.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
@@ -553,6 +554,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Every user could read a secure farm's store and logs](secure-farms-store-is-open.md)
 - [A stranger could use up etcd's descriptors](strangers-use-up-etcds-descriptors.md)
 - [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md)
+- [A web page could write to the etcd of a farm without secrets](web-page-writes-to-etcd.md)
 
 ## Fixed: crashes
 

@@ -47,15 +47,20 @@ bool can_listen_on(const HostPort& address) {
                  sockaddr_in{AF_INET, htons(address.port), {inet_addr(address.host.c_str())}});
 }
 
-HostPort spare_address() {
+std::string own_loopback_host() {
+  std::random_device random;
+  return fmt::format("127.{}.{}.{}", 1 + random() % 254, random() % 256, 1 + random() % 254);
+}
+
+HostPort spare_address(const std::string& host) {
   const File probe = open_socket(AF_INET);
-  sockaddr_in address{AF_INET, 0, {htonl(INADDR_LOOPBACK)}};
+  sockaddr_in address{AF_INET, 0, {inet_addr(host.c_str())}};
   socklen_t size = sizeof(address);
   if (!bind_to(probe, address) ||
       getsockname(probe.descriptor(), reinterpret_cast<sockaddr*>(&address), &size) != 0) {
     throw Failure("no loopback port is free: {}", std::generic_category().message(errno));
   }
-  return {"127.0.0.1", ntohs(address.sin_port)};
+  return {host, ntohs(address.sin_port)};
 }
 
 PortBlocks::PortBlocks(size_t port_count, const std::vector<uint16_t>& preferred) {

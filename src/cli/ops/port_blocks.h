@@ -10,7 +10,9 @@ namespace ferry {
 // Whether a server could start there now.
 bool can_listen_on(const HostPort& address);
 // A loopback port in the ephemeral range that was free a moment ago. Throws Failure.
-HostPort spare_address();
+HostPort spare_address(const std::string& host = "127.0.0.1");
+// A random address of 127.0.0.0/8, all of which is loopback. No other program is likely to want it.
+std::string own_loopback_host();
 
 // Loopback ports below the ephemeral range, in aligned blocks. While this lives, no other
 // PortBlocks on the machine gets the same. After that, a block is passed over as long as any of its

@@ -455,6 +455,11 @@ class Founding(MembersTest):
         wait_until(lambda: self.ferry("remove", "--unused") and not tile_files(), "the tiles to go")
 
 
+def inner_url(member):
+    """Where etcd itself listens for clients."""
+    return re.search("--listen-client-urls=([^\0]+)", pathlib.Path(f"/proc/{member['pid']}/cmdline").read_text())[1]
+
+
 class Strangers(FarmTest):
     def test_silent_connections_use_up_none_of_etcds_descriptors(self):
         most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
@@ -473,6 +478,35 @@ class Strangers(FarmTest):
         self.assertEqual(len(self.status("--patience", 60)["workers"]), 2)
         for member in self.farm.processes("etcd"):
             self.assertLess(len(os.listdir(f"/proc/{member['pid']}/fd")), 200)
+
+    def test_a_web_page_writes_nothing_to_an_etcd_without_secrets(self):
+        def post(url, verb, body, header=""):
+            """Each byte is sent by itself. It returns the answer, or nothing if the connection is cut."""
+            place = url.removeprefix("http://")
+            request = f"POST /v3/{verb} HTTP/1.1\r\nHost: {place}\r\n{header}Connection: close\r\nContent-Length: {len(body)}\r\n\r\n{body}"
+            with socket.create_connection(place.split(":")) as link, contextlib.suppress(ConnectionError):
+                link.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+                for byte in request.encode():
+                    link.send(bytes([byte]))
+                return link.makefile().read()
+            return ""
+
+        self.start_farm(1)
+        member = self.farm.processes("etcd")[0]
+        outer, inner = option(member, "--listen-client-urls"), inner_url(member)
+        key = '{"key": "cGFnZQ=="}'
+        for url in (outer, inner):
+            for header in ("Origin: https://page.invalid\r\n", "origin: null\r\n"):
+                self.assertNotIn("200 OK", post(url, "kv/put", key, header))
+        self.assertIn("header", found := post(outer, "kv/range", key))
+        self.assertNotIn("kvs", found)
+        self.assertIn("200 OK", post(outer, "kv/put", key))
+
+    def test_a_user_of_a_members_machine_cannot_connect_to_etcd_itself(self):
+        self.start_farm(1, secure=True)
+        url = inner_url(self.farm.processes("etcd")[0])
+        with self.known_bug("local-user-reaches-etcds-own-ports"):
+            self.assertNotRegex(url, r"^https://127\.")
 
     def test_etcds_own_client_is_served_if_it_has_the_certificate(self):
         self.start_farm(2, secure=True)

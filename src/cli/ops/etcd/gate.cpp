@@ -344,7 +344,12 @@ void run_etcd_member(const MemberSettings& settings, Log& log) {
                            "cannot write to /dev/shm, so only its seal shows an old disk"));
   }
   MemberSettings etcd = settings;
-  if (settings.secrets) use_spare_ports(etcd);
+  if (settings.secrets) {
+    use_spare_ports(etcd);
+  } else {
+    // etcd refuses a request that names this host, so a page cannot go round the warden.
+    etcd.listen_client = spare_address(own_loopback_host());
+  }
   const Warden warden(etcd);
   become_etcd(etcd);
 }

@@ -15,7 +15,7 @@
 #include "base/system/installation.h"
 #include "cli/ops/etcd/member_folder.h"
 #include "cli/ops/etcd/store_comparison.h"
-#include "net/certified_relay.h"
+#include "net/guarding_relay.h"
 
 namespace ferry {
 namespace {
@@ -106,11 +106,10 @@ void run_warden(const MemberSettings& settings, const HostPort& etcds_peer_port,
   ask_for_signal(kTether, SIGCONT);  // Left frozen, it would keep the ports from the next start.
   const MemberFolder folder(settings.data_dir, settings.self.name);
   EtcdMember self = settings.self;
-  std::optional<CertifiedRelay> peers;
-  std::optional<CertifiedRelay> clients;
+  const GuardingRelay clients(settings.listen_client, etcds_client_port, self.tls);
+  std::optional<GuardingRelay> peers;
   if (self.tls) {
-    peers.emplace(settings.listen_peer, etcds_peer_port, *self.tls);
-    clients.emplace(settings.listen_client, etcds_client_port, *self.tls);
+    peers.emplace(settings.listen_peer, etcds_peer_port, self.tls);
     self.client = etcds_client_port;
   }
   start_detached_thread([&] { keep_comparing(self, settings.others, folder, log); });

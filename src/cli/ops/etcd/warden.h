@@ -9,7 +9,8 @@ namespace ferry {
 // A process that runs beside a member's etcd, and does three things that etcd does not. It keeps
 // the member's watermark. It compares the store with the other two, and ends an etcd that they
 // outvote, so that the gate replaces it. With secrets, it holds the member's ports, and relays only
-// those who show the farm's certificate. When either process ends, so does the other.
+// those who show the farm's certificate. Without, it holds the client port, and keeps web pages
+// out. When either process ends, so does the other.
 class Warden {
  public:
   // Follows the member's own command, with the addresses at which etcd listens.

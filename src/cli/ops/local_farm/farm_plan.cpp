@@ -2,8 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <random>
-
 #include "base/hash.h"
 #include "base/system/installation.h"
 #include "cli/ops/etcd/member.h"
@@ -23,13 +21,6 @@ constexpr size_t kGatewayPorts = kEtcdPeerPorts + kEtcdMembers;
 constexpr size_t kWorkerPorts = kGatewayPorts + kCoordinators;
 
 constexpr const char* kLoopback = "127.0.0.1";
-
-// All of 127.0.0.0/8 is loopback. etcd's members cannot change their ports while they are down, so
-// they get an address that no other farm will want.
-std::string own_loopback_host() {
-  std::random_device random;
-  return fmt::format("127.{}.{}.{}", 1 + random() % 254, random() % 256, 1 + random() % 254);
-}
 
 std::vector<std::string> addresses(const std::string& scheme, const std::string& host,
                                    const PortBlocks& ports, size_t first, size_t count) {
@@ -114,6 +105,7 @@ size_t ports_needed(const FarmSettings& settings) { return kWorkerPorts + settin
 
 void plan_farm(FarmRecord& farm, const std::string& ferry, const PortBlocks& ports) {
   if (farm.etcd_peers.empty()) {
+    // etcd's members cannot change their ports while they are down, so no other farm may take them.
     farm.etcd_peers = addresses("", own_loopback_host(), ports, kEtcdPeerPorts, kEtcdMembers);
   }
   farm.address.coordinators = addresses(farm.settings.secure ? "https://" : "http://", kLoopback,

@@ -1,4 +1,4 @@
-#include "net/certified_relay.h"
+#include "net/guarding_relay.h"
 
 #include <netinet/tcp.h>
 #include <openssl/ssl.h>
@@ -42,21 +42,38 @@ std::shared_ptr<SSL_CTX> client_context(const Tls& tls, const std::string& host)
   return context;
 }
 
+// Finds the header in a stream that comes in pieces.
+class OriginSearch {
+ public:
+  bool is_found_with(std::string_view piece) {
+    constexpr std::string_view kStart = "\norigin:";
+    for (const unsigned char byte : piece) {
+      if (std::tolower(byte) != kStart[matched_]) matched_ = 0;
+      if (std::tolower(byte) == kStart[matched_] && ++matched_ == kStart.size()) return true;
+    }
+    return false;
+  }
+
+ private:
+  size_t matched_ = 0;
+};
+
 }  // namespace
 
-struct CertifiedRelay::Impl {
-  Impl(const HostPort& bind_to, const HostPort& to, const Tls& tls)
+struct GuardingRelay::Impl {
+  Impl(const HostPort& bind_to, const HostPort& to, const std::optional<Tls>& tls)
       : server(asio::ip::make_address(to.host), to.port),
-        as_server(tls.server_context(Tls::Clients::kCertified)),
-        as_client(client_context(tls, to.host)),
-        as_http2_client(client_context(tls, to.host)),
+        as_server(tls ? tls->server_context(Tls::Clients::kCertified) : nullptr),
+        as_client(tls ? client_context(*tls, to.host) : nullptr),
+        as_http2_client(tls ? client_context(*tls, to.host) : nullptr),
         acceptor(loop, bind_to, {}) {
+    if (!tls) return;
     SSL_CTX_set_alpn_select_cb(as_server.get(), choose_protocol, nullptr);
     SSL_CTX_set_alpn_protos(as_http2_client.get(), kHttp2.data(), kHttp2.size());
   }
 
   const tcp::endpoint server;
-  const std::shared_ptr<SSL_CTX> as_server;
+  const std::shared_ptr<SSL_CTX> as_server;  // These three are null without TLS.
   const std::shared_ptr<SSL_CTX> as_client;
   const std::shared_ptr<SSL_CTX> as_http2_client;
   asio::io_context loop{1};
@@ -67,7 +84,7 @@ struct CertifiedRelay::Impl {
 };
 
 // Any call that may close the connection must be the last thing that a step does.
-class CertifiedRelay::Connection {
+class GuardingRelay::Connection {
  public:
   using Place = std::list<Connection>::iterator;
 
@@ -97,6 +114,7 @@ class CertifiedRelay::Connection {
   };
 
   void shake_hands(End& end, void (Connection::*then)()) {
+    if (!impl_.as_server) return (this->*then)();
     const Channel::Progress progress = end.channel.shake_hands();
     if (progress.bytes > 0) return (this->*then)();
     wait_or_close(end, progress, [this, &end, then] { shake_hands(end, then); });
@@ -129,7 +147,9 @@ class CertifiedRelay::Connection {
 
   void read(End& from, End& to) {
     const Channel::Progress progress = from.channel.read(from.buffer);
-    if (progress.bytes > 0) return write(from, to, {from.buffer.data(), progress.bytes});
+    const std::string_view bytes(from.buffer.data(), progress.bytes);
+    if (&from == &client_ && !impl_.as_server && origin_.is_found_with(bytes)) return close();
+    if (!bytes.empty()) return write(from, to, bytes);
     wait_or_close(from, progress, [this, &from, &to] { read(from, to); });
   }
 
@@ -160,12 +180,14 @@ class CertifiedRelay::Connection {
   Place place_;
   End client_;
   End server_;
+  OriginSearch origin_;
   ConnectionLimiter::Slot slot_{[this] { close(); }};
   asio::steady_timer timer_;
   Lifetime lifetime_;
 };
 
-CertifiedRelay::CertifiedRelay(const HostPort& bind_to, const HostPort& server, const Tls& tls)
+GuardingRelay::GuardingRelay(const HostPort& bind_to, const HostPort& server,
+                             const std::optional<Tls>& tls)
     : impl_(std::make_unique<Impl>(bind_to, server, tls)) {
   Impl& impl = *impl_;
   impl.acceptor.open({[&impl](tcp::socket socket, const std::string& from) {
@@ -175,7 +197,7 @@ CertifiedRelay::CertifiedRelay(const HostPort& bind_to, const HostPort& server, 
   impl.thread = std::thread([&impl] { impl.loop.run(); });
 }
 
-CertifiedRelay::~CertifiedRelay() {
+GuardingRelay::~GuardingRelay() {
   impl_->loop.stop();
   impl_->thread.join();
 }
