@@ -504,9 +504,9 @@ class Strangers(FarmTest):
 
     def test_a_user_of_a_members_machine_cannot_connect_to_etcd_itself(self):
         self.start_farm(1, secure=True)
-        url = inner_url(self.farm.processes("etcd")[0])
-        with self.known_bug("local-user-reaches-etcds-own-ports"):
-            self.assertNotRegex(url, r"^https://127\.")
+        host, port = inner_url(self.farm.processes("etcd")[0]).partition("://")[2].split(":")
+        with socket.socket() as stranger, self.known_bug("local-user-reaches-etcds-own-ports"):
+            self.assertNotEqual(stranger.connect_ex((host, int(port))), 0)
 
     def test_etcds_own_client_is_served_if_it_has_the_certificate(self):
         self.start_farm(2, secure=True)
