@@ -34,8 +34,12 @@ class SequenceBoard {
            std::span<const uint64_t> digests);
   // Makes a sequence that writes the files of a finished one again, with more samples.
   uint32_t refine(const pb::SubmitRequest& request);
+  // Throws BadInput if the request may replace only its artist's files, and another artist's
+  // sequence is to write one of the order's. It is in sequence_files.cpp, as is `give_rank`.
+  void check_files_are_free(const pb::SubmitRequest& request, const pb::SequenceOrder& order) const;
 
  private:
+  void give_rank(pb::SequenceRecord& record);
   void load(const Election::Entries& entries);
   void check_room_for_a_sequence(const std::string& artist, size_t frames) const;
   void check_room_for(const pb::ReelRecord& reel, const Sequence* sequence) const;
