@@ -143,8 +143,8 @@ bool starts_a_mark(std::string_view name, size_t at) {
       const bool is_a_share = std::isdigit(before) != 0 && std::isdigit(after) == 0;
       const bool is_an_escape = rest.starts_with("20") || rest.starts_with("2f");
       const size_t kind = rest.find_first_not_of("0123456789+-. ");
-      const bool is_a_format = kind != std::string_view::npos && kind < 6 &&
-                               std::string_view("diufgs({").find(rest[kind]) != std::string::npos;
+      const bool is_a_format =
+          kind < 6 && std::string_view("diufgs({").find(rest[kind]) != std::string::npos;
       const bool is_a_variable = std::isalpha(after) != 0 && is_closed_by('%');
       return is_a_variable || (is_a_format && !is_a_share && !is_an_escape);
     }

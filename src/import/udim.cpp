@@ -1,9 +1,6 @@
 #include "import/udim.h"
 
-#include <fmt/format.h>
-
 #include <optional>
-#include <ranges>
 
 #include "base/error.h"
 #include "base/system/file_versions.h"
@@ -42,7 +39,9 @@ std::map<UdimNumber, fs::path> list_tiles(const fs::path& path) {
     const auto number = parse_number<UdimNumber>(name.substr(before.size(), kDigits));
     if (number >= kFirstUdim) tiles[*number] = path.parent_path() / name;
   }
-  FileVersions::note_answer(path, fmt::to_string(fmt::join(std::views::keys(tiles), " ")));
+  std::string numbers;
+  for (const auto& [number, tile] : tiles) numbers += std::to_string(number) + ' ';
+  FileVersions::note_answer(path, numbers);
   return tiles;
 }
 
