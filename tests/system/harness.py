@@ -32,6 +32,8 @@ FERRY_CLANG = pathlib.Path(os.environ.get("FERRY_CLANG", ROOT / "build-clang/fer
 SCENES = pathlib.Path(os.environ.get("FERRY_SCENES", ROOT.parent / "shared/scenes")).resolve()
 WHEELS = pathlib.Path(os.environ.get("FERRY_WHEELS", ROOT / "build/wheels")).resolve()
 SKIPPED_EXIT_CODE = 77
+# Every push of a USD stage that replays memos then bakes the stage afresh, and fails if that gives another scene.
+os.environ.setdefault("FERRY_CHECK_MEMOS", "1")
 
 
 def baking_memory(megabytes):

@@ -6,6 +6,7 @@
 #include "base/system/notes.h"
 #include "base/units.h"
 #include "cli/commands/local_scene.h"
+#include "cli/commands/memo_check.h"
 #include "cli/options/shot_options.h"
 #include "cli/output/progress_bar.h"
 #include "client/bake/farm_bake.h"
@@ -165,10 +166,9 @@ uint64_t purpose_of(const PushOrder& order, const std::string& name) {
                                describe(order.import)));
 }
 
-std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder& order,
-                                              const BakeOptions& options) {
-  Warnings warnings(order.muted_warnings);
-  SourceFiles files({&order.path, 1}, warnings, order.import);
+std::optional<pb::SceneInfo> push_files(FarmClient& farm, const PushOrder& order,
+                                        const BakeOptions& options, SourceFiles& files,
+                                        const Warnings& warnings) {
   std::once_flag checked;
   const auto pour = [&](SceneSink& sink) {
     files.pour(sink);
@@ -222,6 +222,18 @@ std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder&
     report(order, pushed, bake.progress());
   }
   return pushed.scene;
+}
+
+std::optional<pb::SceneInfo> push_baked_there(FarmClient& farm, const PushOrder& order,
+                                              const BakeOptions& options) {
+  for (MemoCheck check(order);;) {
+    Warnings warnings(order.muted_warnings);
+    SourceFiles files({&order.path, 1}, warnings, order.import);
+    std::optional<pb::SceneInfo> scene = push_files(farm, order, options, files, warnings);
+    if (!scene) return scene;
+    const ImportedShot& stage = files.first_shot();
+    if (stage.units_read == stage.units || check.agrees_with(scene->id())) return scene;
+  }
 }
 
 }  // namespace

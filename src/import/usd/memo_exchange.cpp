@@ -24,8 +24,30 @@ MemoExchange::MemoExchange(Readers& cache, const std::filesystem::path& scratch,
       request_(std::move(request)),
       file_(std::move(file)),
       limit_(limit) {
-  std::filesystem::create_directory(folder_.path());
+  needing_room([&] { std::filesystem::create_directory(folder_.path()); });
   request_["scratch"] = folder_.path().string();
+}
+
+void MemoExchange::needing_room(const std::function<void()>& write) const try {
+  write();
+} catch (const Failure& error) {
+  run_out_of_room(error.what());
+} catch (const std::filesystem::filesystem_error& error) {
+  run_out_of_room(error.code().message());
+}
+
+File MemoExchange::replace_file(std::string_view name) const {
+  std::optional<File> file;
+  needing_room([&] {
+    std::filesystem::remove(folder_.path() / name);
+    file = File::create(folder_.path() / name);
+  });
+  return std::move(file.value());
+}
+
+void MemoExchange::run_out_of_room(std::string_view why) const {
+  throw NoScratchRoom("{}: its geometry cannot wait in {}: {}", file_,
+                      folder_.path().parent_path().string(), why);
 }
 
 bool MemoExchange::take(const Record& record) {
@@ -38,10 +60,9 @@ bool MemoExchange::take(const Record& record) {
   } else if (record.kind() == "memo") {
     const Bytes value = record.array<uint8_t>(fields["value"]);
     memos_.push_back({id_in(fields["slot"]), value.size()});
-    values_of_memos_.add(value);
+    needing_room([&] { values_of_memos_.add(value); });
   } else if (record.kind() == "no_room") {
-    throw NoScratchRoom("{}: its geometry cannot wait in {}: {}", file_,
-                        folder_.path().parent_path().string(), fields["text"].text());
+    run_out_of_room(fields["text"].text());
   } else {
     return false;
   }
@@ -53,19 +74,21 @@ std::string MemoExchange::answer(const Json& question) {
   if (!question["slots"]) return answer_to(question);
   std::vector<BlobId> slots;
   for (const Json& slot : question["slots"].elements()) slots.push_back(id_in(slot));
-  std::filesystem::remove(folder_.path() / "memos");
-  File values = File::create(folder_.path() / "memos");
+  File values = replace_file("memos");
   for (size_t first = 0; first < slots.size(); first += kMemosAtOnce) {
     const size_t count = min(kMemosAtOnce, slots.size() - first);
     for (const Bytes& value : cache_.look_up(std::span(slots).subspan(first, count))) {
-      values.append(bytes_of(std::vector<uint64_t>{value.size()}));
-      values.append(value);
+      needing_room([&] {
+        values.append(bytes_of(std::vector<uint64_t>{value.size()}));
+        values.append(value);
+      });
     }
   }
   return "null\n";
 }
 
 void MemoExchange::store_memos() {
+  if (is_in_doubt_) return;
   std::vector<Readers::Entry> entries;
   uint64_t offset = 0;
   uint64_t stored = 0;
@@ -99,8 +122,8 @@ void MemoExchange::fetch_announced() {
 }
 
 void MemoExchange::fetch() {
-  std::filesystem::remove(folder_.path() / "wanted");
-  File::create(folder_.path() / "wanted").append(bytes_of(std::exchange(wanted_, {})));
+  File wanted = replace_file("wanted");
+  needing_room([&] { wanted.append(bytes_of(std::exchange(wanted_, {}))); });
   request_["fetches"] = true;
   TranslatorProcess translator(request_, file_);
   const auto read_bytes = [&](std::span<uint8_t> into) { return translator.read(into); };

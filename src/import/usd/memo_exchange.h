@@ -24,8 +24,10 @@ class MemoExchange {
   const nlohmann::json& request() const { return request_; }
   // Returns false if the record is not of one of its own kinds. Throws NoScratchRoom.
   bool take(const Record& record);
-  // Answers any question, its own among them.
+  // Answers any question, its own among them. Throws NoScratchRoom.
   std::string answer(const Json& question);
+  // The translator cannot tell what some unit was read from, so none of its memos is stored.
+  void doubt() { is_in_doubt_ = true; }
   // Call it once the translator has found that no file changed while it was read.
   void store_memos();
 
@@ -45,6 +47,11 @@ class MemoExchange {
     uint64_t size;
   };
 
+  // These turn any failure to write in the scratch folder into NoScratchRoom.
+  void needing_room(const std::function<void()>& write) const;
+  File replace_file(std::string_view name) const;
+  [[noreturn]] void run_out_of_room(std::string_view why) const;
+
   void fetch();
 
   Readers& cache_;
@@ -53,6 +60,7 @@ class MemoExchange {
   const std::string file_;
   const uint64_t limit_;
   std::vector<Memo> memos_;
+  bool is_in_doubt_ = false;
   Spool values_of_memos_{folder_.path()};
 
   std::mutex mutex_;

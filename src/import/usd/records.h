@@ -25,6 +25,7 @@
 //   stub        in a push, in the place of a mesh or curves: its `digest`        stubs.h
 //   spooled     where in the scratch folder the record with a `digest` is        memo_exchange.h
 //   memo        a `value` for the push's cache, under a `slot`                   memo_exchange.h
+//   doubt       nothing; it says that no memo of this stream may be kept         memo_exchange.h
 //   no_room     a `text`, if the scratch folder is full; the stream ends here    memo_exchange.h
 //   question    something that the translator waits to be told                   questions.h
 //   glow        a `frame`, for Roster::add_glow_frame

@@ -77,6 +77,8 @@ class StreamReader {
     } else if (kind == "error") {
       tasks_.finish();
       throw BadInput("{}: {}", record.place(), record.fields()["text"].text());
+    } else if (kind == "doubt") {
+      if (memos_) memos_->doubt();
     } else if (!memos_ || !memos_->take(record)) {
       record.fields()["kind"].fail("\"{:.40}\" is not known", kind);
     }

@@ -39,7 +39,8 @@ class MemoTest(FarmTest):
 
     def assert_fresh(self, *options, of_the_push=(), stage="stage.usda", **how):
         baked = self.ferry("info", stage, "--json", *options, **how)
-        scene = self.push(*options, *of_the_push, stage=stage, **how)
+        unchecked = how.get("env", os.environ | {"FERRY_FARM": str(self.farm.file)}) | {"FERRY_CHECK_MEMOS": "0"}  # That bake is the check.
+        scene = self.push(*options, *of_the_push, stage=stage, **how | {"env": unchecked})
         self.assertIn(scene, baked.stdout, "the push gave another scene than a bake")
         texts = [{line.rpartition(": ")[2] for line in said.splitlines() if line.startswith("warning: stage")} for said in (baked.stderr, self.said)]
         self.assertEqual(*texts)

@@ -4,10 +4,27 @@ import contextlib
 import dataclasses
 from collections.abc import Hashable, Iterator
 from dataclasses import field
-from typing import Self
+from typing import NamedTuple, Self
 
 Claim = tuple[Hashable, str]  # A thing, and the label by which a prim would have it named.
 Name = tuple[str, int]  # The label of the thing's first claim, and its number among the things with that label.
+
+
+class Search(NamedTuple):
+    """A name, the file of the layer that has it, and the file that the reading found under it, if any."""
+
+    name: str
+    user: str
+    found: str
+    is_for_the_stage: bool  # USD looked for it, and so also looked beside the stage's root layer.
+
+
+class TileSet(NamedTuple):
+    """The same for a UDIM set."""
+
+    pattern: str
+    user: str
+    found: tuple[str, ...]
 
 
 @dataclasses.dataclass
@@ -51,9 +68,8 @@ class Findings:
     files: set[str] = field(default_factory=set)
     # The paths that were looked up, found or not. A prim's path covers all that is under it, and a property's only its prim.
     needs: set[str] = field(default_factory=set)
-    # Each is the name of a file that USD searches for, or of a UDIM set, and the file of the layer that has the name.
-    searches: set[tuple[str, str]] = field(default_factory=set)
-    tile_sets: set[tuple[str, str]] = field(default_factory=set)
+    searches: set[Search] = field(default_factory=set)  # See composition/searches.py.
+    tile_sets: set[TileSet] = field(default_factory=set)
     # Whether it may depend on something that is not noted here, or was in trouble. Such a unit gets no memo.
     is_fickle: bool = False
     shared: set[str] = field(default_factory=set)  # The keys of the materials, tables and prototypes that it uses.

@@ -12,7 +12,7 @@ from pxr import Sdf, Usd, UsdGeom, UsdLux, UsdSkel
 from composition.applied_schemas import refuse_applied_schemas
 from composition.bindings import CollectionReach
 from composition.detail import Detail
-from composition.identity import identity_of
+from composition.identity import Identities
 from composition.particular import ParticularRoots
 from composition.prim_types import kind_of_refusal, loses_transform, may_draw, type_of
 from composition.targets import load_bindings, load_inherited_bindings
@@ -55,7 +55,7 @@ class SceneWriter(ItemWriter):
         self._found_in_writing = {}  # By key.
         self._last_read = {}  # By identity and inherited binding.
         self._known = {}  # By those, and the values of the primvars that it read. Each comes with its findings.
-        self._identities = {}
+        self._identities = Identities(context.stage)
         self._collections = CollectionReach()
         self._particular = ParticularRoots(context.stage, context.time, self._collections)
 
@@ -125,6 +125,8 @@ class SceneWriter(ItemWriter):
         context, kind = self._context, type_of(prim)
         refuse_applied_schemas(context, prim)
         if kind in ("Mesh", "BasisCurves"):
+            for subset in filter(UsdGeom.Subset, prim.GetChildren()):  # They may make it count as animated.
+                context.stage.load(subset)
             looks = [self._looks.of(prim, scope, subset) for subset in shown_subsets(context, prim)]
             yield Surface(prim, scope, looks)
         elif kind in SHAPES:
@@ -194,12 +196,7 @@ class SceneWriter(ItemWriter):
             yield Copies(prim, placed, self._prototypes[key])
 
     def _native_prototype(self, instance, scope):
-        shared = instance.GetPrototype().GetPath()
-        if shared not in self._identities:
-            with self._context.stage.notebook.apart() as findings:
-                self._identities[shared] = identity_of(self._context.stage, instance), findings
-        identity, findings = self._identities[shared]
-        self._context.stage.notebook.recall(findings)
+        identity = self._identities.of(instance)
         placements = (*scope.placements, scope)
         scope = scope.but(placements=placements, visibility=scope.visibility.for_prototype())
         return self._prototype(instance, identity, scope, self._traversal.under)

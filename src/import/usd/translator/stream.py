@@ -131,6 +131,7 @@ class Stream:
         self.troubles = 0
         self.notebook = Notebook()
         self.scribe: Any = None  # A sharing.scribe.Scribe, if Ferry keeps memos.
+        self.files_reported = 0  # See composition/changes.py.
         self._warned = set()
         self._answers = {}
         self._is_muted = False
@@ -155,7 +156,7 @@ class Stream:
             self._is_muted = False
 
     def write(self, kind, **fields):
-        if self._is_muted and kind not in ("question", "file"):
+        if self._is_muted and kind not in ("question", "file", "doubt"):
             return
         pieces = encode_record(kind, fields)
         if shared := fields.get("into") or fields.get("key"):

@@ -6,6 +6,7 @@ import pathlib
 
 from pxr import Usd, Work
 
+from composition.hidden import loading_each_payload
 from composition.stage import Stage
 from composition.traversal import Traversal
 from context import Context
@@ -94,7 +95,7 @@ def _write_shots(world: World, passes: list[Pass]) -> None:
     if stage.is_animated or not writer.world.lights:
         world.roster.add_hidden()
         give_lasting_names(context, passes[0].settings, lights, world.roster.unseen_holders)
-    stage.variants.check_all_were_found()
+    stage.variants.check_all_were_found(loading_each_payload(stage))
     for settings, framing in framings.items():
         if framing.reconsider(world.roster.cameras):
             shots[settings] |= framing.shot_keys()
@@ -124,7 +125,6 @@ def _write_shots(world: World, passes: list[Pass]) -> None:
         }
 
     first, *later = map(fields_of, passes)
-    if lists:
-        stage.check_files()  # An expression may have loaded payloads.
+    stage.check_files()  # Hidden prims and expressions may have loaded payloads.
     counts = {"units": world.memos.units, "units_read": world.memos.units - world.memos.replayed} if world.memos else {}
     context.stream.write("shot", **first, later_passes=later, files=files, layers=context.layers, is_animated=stage.is_animated, **counts)

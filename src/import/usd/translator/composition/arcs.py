@@ -7,9 +7,11 @@ from typing import Any
 
 from pxr import Ar, Sdf, Usd
 
-from composition.materialx_documents import note_search
+from composition.materialx_documents import note_way_to
 from composition.materialx_layers import MaterialXLayers, is_materialx
 from composition.materialx_values import meters_per_unit_of
+from composition.searches import evaluated
+from findings import Search
 
 Variables = dict[str, Any]
 
@@ -28,7 +30,7 @@ class ArcMender:
         with Sdf.ChangeBlock():
             for user, variables in users.values():
                 for name in user.GetCompositionAssetDependencies():
-                    path = _evaluated(name, variables)
+                    path = evaluated(name, variables)
                     if found := self._in_place_of(path, user, meters_per_unit):
                         has_changed |= user.UpdateCompositionAssetDependency(name, found if path == name else self._choosing(name, path, found))
         return has_changed
@@ -43,7 +45,7 @@ class ArcMender:
         if not (file := resolve(name)):
             return None
         if is_materialx(name):
-            note_search(file, name, user.realPath)
+            note_way_to(file, Search(name, user.realPath, file, False))
             return str(self._materialx.layer_for(file, meters_per_unit).identifier)
         return name if name != path else None
 
@@ -59,13 +61,6 @@ def _may_need_mending(path: str) -> bool:
     return "\\" in path or is_materialx(path)
 
 
-def _evaluated(name: str, variables: Variables) -> str:
-    if not Sdf.VariableExpression.IsExpression(name):
-        return name
-    value = Sdf.VariableExpression(name).Evaluate(variables).value
-    return value if isinstance(value, str) else ""
-
-
 def _quoted(text: str) -> str:
     return '"' + re.sub(r'([\\"$`])', r"\\\1", text) + '"'
 
@@ -79,5 +74,5 @@ def _layers_of(prim: Usd.Prim) -> Iterator[tuple[Sdf.Layer, Variables]]:
         nodes += node.children
         variables = node.layerStack.expressionVariables.GetVariables()
         for layer in node.layerStack.layers:
-            if layer.GetPrimAtPath(node.path) or any(_may_need_mending(_evaluated(name, variables)) for name in layer.subLayerPaths):
+            if layer.GetPrimAtPath(node.path) or any(_may_need_mending(evaluated(name, variables)) for name in layer.subLayerPaths):
                 yield layer, variables

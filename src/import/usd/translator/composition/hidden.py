@@ -56,6 +56,20 @@ def prims_under(stage: Stage, roots: Iterable[str], watcher: PayloadWatcher) -> 
             yield stage.usd.GetPrimAtPath(path)
 
 
+def loading_each_payload(stage: Stage) -> Iterator[Sdf.Path]:
+    """Of the whole stage, shown or not, one at a time. What was loaded before may be unloaded meanwhile."""
+    pending = [(path, True) for path in Sdf.Path.RemoveDescendentPaths(stage.usd.FindLoadable())]
+    while pending:
+        path, is_new = pending.pop()
+        with contextlib.suppress(StageError):
+            if not is_new:
+                stage.finish(path)
+            elif stage.peek_at(path):
+                yield path
+                within = Sdf.Path.RemoveDescendentPaths([inner for inner in stage.usd.FindLoadable(path) if inner != path])
+                pending += [(path, False), *((inner, True) for inner in within)]
+
+
 def _peek_at_materials(stage: Stage, prims: list[Usd.Prim]) -> None:
     bindings = (one for prim in prims for one in prim.GetAuthoredRelationships() if one.GetName().startswith("material:binding"))
     for target in [target for binding in bindings for target in binding.GetTargets()]:

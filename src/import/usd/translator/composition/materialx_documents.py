@@ -10,9 +10,10 @@ from xml.etree import ElementTree
 
 from pxr import Ar
 
-from composition.changes import is_searched_for, note_missing, require_unchanged
+from composition.changes import check_read, note_missing
 from composition.materialx_xml import parse_document
-from findings import Findings
+from composition.searches import note_search
+from findings import Findings, Search
 from stream import StageError, blaming
 from studio.python import CHOICE
 
@@ -26,7 +27,7 @@ SEARCH_PATHS = ("PXR_MTLX_PLUGIN_SEARCH_PATHS", "PXR_MTLX_STDLIB_SEARCH_PATHS")
 HAS_NAMESAKE = "has namesake"  # The attribute of an element that hides a different one of the same name.
 
 _includes: dict[str, set[str]] = {}  # By the file that includes them.
-_searches: dict[str, set[tuple[str, str]]] = {}  # As in Findings, by the file that they found.
+_searches: dict[str, set[Search]] = {}  # By the document that each was for.
 
 
 def materialx() -> Any:
@@ -50,6 +51,7 @@ def standard_library() -> Element:
     return library
 
 
+@functools.cache
 def studio_files() -> list[str]:
     folders = filter(None, (folder for name in SEARCH_PATHS for folder in os.environ.get(name, "").split(os.pathsep)))
     return [str(path) for folder in folders for path in sorted(pathlib.Path(folder).absolute().rglob("*.mtlx"))]
@@ -87,17 +89,23 @@ def files_of_document(path: str) -> set[str]:
     return {path}.union(*map(files_of_document, _includes.get(path, ()))) if path else set()
 
 
-def note_search(found: str, name: str, user: str) -> None:
-    """The file `user` has named a document, which USD has found."""
-    if is_searched_for(name):
-        _searches.setdefault(found, set()).add((name, user))
+def note_way_to(document: str, search: Search) -> None:
+    _searches.setdefault(document, set()).add(search)
 
 
 def note_document(path: str, findings: Findings) -> None:
     """Notes the files of a document that has been read, and the searches that led to them."""
     for file in files_of_document(path):
         findings.files.add(file)
-        findings.searches |= _searches.get(file, set())
+        for search in _searches.get(file, ()):
+            note_search(search, findings)
+
+
+def note_studio_library(findings: Findings) -> None:
+    """Once it has been read, any later reading may have used it. Its documents may include files from other folders."""
+    for path in studio_files() if _studio_library.cache_info().currsize else ():
+        for included in _includes.get(path, ()):
+            note_document(included, findings)
 
 
 def child_named(scope: Element, name: str, user: Element) -> Element | None:
@@ -120,7 +128,7 @@ def _read(path: str, depth: int) -> Element:
         note_missing(path, "")
         raise ValueError(f"cannot include {path}")
     text = bytes(asset.Read(asset.GetSize(), 0)) if asset.GetSize() else b""
-    require_unchanged(path)
+    check_read(path)
     root = parse_document(text)
     document.setSourceUri(path)
     for include in [child for child in root if child.tag == INCLUDE]:
@@ -128,10 +136,11 @@ def _read(path: str, depth: int) -> Element:
         places = beside(path, include.get("href", "")), include.get("href", "")
         note_missing(places[1], path)
         found = filter(None, (Ar.GetResolver().Resolve(place).GetPathString() for place in places))
-        included = next(found, places[0])
+        search = Search(places[1], path, next(found, ""), False)
+        included = search.found or places[0]
         document.importLibrary(_read(included, depth + 1))
         _includes.setdefault(path, set()).add(included)
-        note_search(included, places[1], path)
+        note_way_to(included, search)
     _copy(root, document)
     return document
 

@@ -2,14 +2,15 @@
 
 from pxr import Pcp, Sdf, Usd
 
-from composition.changes import is_searched_for
-from composition.clips import assets_of_clips, specs_with_clips
+from composition.clips import note_clips
 from composition.materialx_documents import files_of_document, note_document
 from composition.materialx_layers import MaterialXLayers
-from findings import Findings
-from studio.plugins import has_resolver
+from composition.nodes import own_nodes
+from composition.searches import evaluated, is_searched_for, note_search, resolve_for_stage
+from findings import Findings, Search
 
 UNWALKED = Usd.TraverseInstanceProxies(~(Usd.PrimIsActive & ~Usd.PrimIsAbstract))
+LISTS_OF_ARCS = {Pcp.ArcTypeReference: "referenceList", Pcp.ArcTypePayload: "payloadList"}
 
 
 class Sources:
@@ -17,8 +18,10 @@ class Sources:
 
     def __init__(self, stage: Usd.Stage, materialx: MaterialXLayers, are_wanted: bool) -> None:
         self._are_wanted = are_wanted
-        self._root_layer = stage.GetRootLayer()
+        self._stage = stage
+        self._own_stack = stage.GetPseudoRoot().GetPrimIndex().rootNode.layerStack.identifier
         self._materialx = materialx
+        self._searches: dict[tuple[str, str], Search] = {}
 
     def files_of(self, layer: Sdf.Layer) -> set[str]:
         return {layer.realPath} if layer.realPath else files_of_document(self._materialx.file_of(layer))
@@ -28,14 +31,8 @@ class Sources:
         if not self._are_wanted:
             return
         self._note_arcs(prim, findings)
-        if not prim.HasAuthoredMetadata("clips"):
-            return
-        users = [spec.layer.realPath for spec, _ in specs_with_clips(prim)]
-        findings.is_fickle |= any(is_searched_for(clips.get("templateAssetPath", "")) for clips in prim.GetMetadata("clips").values())
-        for asset in assets_of_clips(prim):
-            findings.is_fickle |= not asset.resolvedPath
-            findings.files.update(filter(None, [asset.resolvedPath]))
-            findings.searches.update((asset.path, user) for user in users if is_searched_for(asset.path))
+        if prim.HasAuthoredMetadata("clips"):
+            note_clips(prim, findings)
 
     def note_unwalked(self, parent: Usd.Prim, findings: Findings) -> None:
         """Notes the arcs of the children that no walk visits, since one of their files may be what switches them off."""
@@ -48,41 +45,47 @@ class Sources:
             return
         if index.localErrors:  # What is missing may appear.
             findings.is_fickle = True
-        if not (own := _own_nodes(root)):
-            return
-        specs = prim.GetPrimStack()
+        own = [node for node in own_nodes(root) if node.arcType != Pcp.ArcTypeVariant]  # A variant is part of the prim that has it.
         # An arc to </A/B> also follows those of </A>, which USD drops while they say nothing about B.
         if any(node.path.pathElementCount > 1 for node in own):
             expanded = prim.ComputeExpandedPrimIndex()  # Its nodes last only as long as it does.
-            own += _own_nodes(expanded.rootNode)
-            specs += (spec for node in own for layer in node.parent.layerStack.layers if (spec := layer.GetPrimAtPath(node.GetIntroPath())))
+            own += (node for node in own_nodes(expanded.rootNode) if node.arcType != Pcp.ArcTypeVariant)
         for node in own:
-            if (stack := node.layerStack).identifier.rootLayer == self._root_layer:
+            if (stack := node.layerStack).identifier == self._own_stack:
                 findings.needs.add(str(node.path.StripAllVariantSelections()))
-                continue
-            findings.is_fickle |= bool(stack.localErrors)
-            for layer in stack.layers:
-                if layer.realPath:
-                    findings.files.add(layer.realPath)
-                else:
-                    note_document(self._materialx.file_of(layer), findings)
-                findings.searches.update((name, layer.realPath) for name in filter(is_searched_for, layer.subLayerPaths))
-        for spec in specs:
-            arcs = (*spec.referenceList.GetAddedOrExplicitItems(), *spec.payloadList.GetAddedOrExplicitItems())
-            for name in filter(is_searched_for, (arc.assetPath for arc in arcs)):
-                # An expression's value, and so the search for it, is known only to USD.
-                findings.is_fickle |= Sdf.VariableExpression.IsExpression(name) and (has_resolver() or not name.startswith(('`"./', '`"../', '`"/')))
-                if not Sdf.Layer.IsAnonymousLayerIdentifier(name):
-                    findings.searches.add((name, spec.layer.realPath))
+            else:
+                self._note_stack(node, stack, findings)
 
+    def _note_stack(self, node: Pcp.NodeRef, stack: Pcp.LayerStack, findings: Findings) -> None:
+        findings.is_fickle |= bool(stack.localErrors)
+        layers, root = stack.layers, stack.identifier.rootLayer
+        sublayers = []
+        for layer in layers:
+            if layer.realPath:
+                findings.files.add(layer.realPath)
+            else:
+                note_document(self._materialx.file_of(layer), findings)
+            sublayers += [(layer, name) for name in layer.subLayerPaths]
+        self._note_names(sublayers, stack, [layer for layer in layers if layer != root], findings)
+        if (kind := LISTS_OF_ARCS.get(node.arcType)) and (above := node.parent.layerStack).identifier.rootLayer != root:
+            specs = filter(None, (layer.GetPrimAtPath(node.GetIntroPath()) for layer in above.layers))
+            arcs = [(spec.layer, arc.assetPath) for spec in specs for arc in getattr(spec, kind).GetAddedOrExplicitItems()]
+            self._note_names(arcs, above, [root], findings)
 
-def _own_nodes(root: Pcp.NodeRef) -> list[Pcp.NodeRef]:
-    """Those that a prim does not owe to its ancestors' arcs. A variant is part of the prim that has it."""
-    own, nodes = [], [(node, False) for node in root.children]
-    while nodes:
-        node, is_own = nodes.pop()
-        is_own = is_own or not node.IsDueToAncestor()
-        nodes += [(child, is_own) for child in node.children]
-        if is_own and node.arcType != Pcp.ArcTypeVariant:
-            own.append(node)
-    return own
+    def _note_names(self, names: list[tuple[Sdf.Layer, str]], stack: Pcp.LayerStack, read: list[Sdf.Layer], findings: Findings) -> None:
+        """Notes the names in a stack that led to the layers that were `read`. If none leads to one of those now, the answers
+        are not the ones that USD had, and the unit gets no memo."""
+        if not any(is_searched_for(name) for _, name in names) and (names or not read):
+            return
+        unexplained = {layer.realPath for layer in read if not layer.anonymous}
+        variables = stack.expressionVariables.GetVariables()
+        for user, written in names:
+            if (name := evaluated(written, variables)) and not Sdf.Layer.IsAnonymousLayerIdentifier(name):
+                note_search(search := self._search(user, name), findings)
+                unexplained.discard(search.found)
+        findings.is_fickle |= bool(unexplained)
+
+    def _search(self, user: Sdf.Layer, name: str) -> Search:
+        if (key := (user.identifier, name)) not in self._searches:
+            self._searches[key] = Search(name, user.realPath, resolve_for_stage(user, name, self._stage.GetPathResolverContext()), True)
+        return self._searches[key]

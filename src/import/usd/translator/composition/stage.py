@@ -8,7 +8,8 @@ from collections.abc import Iterator
 from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.arcs import ArcMender
-from composition.changes import note_complaint, note_resolution, note_searches, report_files, require_unchanged
+from composition.borrowing import Lenders, lacks_a_loan
+from composition.changes import check_read, note_complaint, note_resolution, note_searches, note_stage, report_files
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
 from composition.names import Names
@@ -20,6 +21,7 @@ from composition.overlays import exact_values_of, open_stage
 from composition.packages import Packages
 from composition.prim_types import TypeTest
 from composition.sources import Sources
+from composition.stamps import watch_way_to
 from composition.variants import VariantChoices
 from findings import Findings
 from stream import StageError, blaming
@@ -91,6 +93,8 @@ class Stage:
         self._found = {}  # What `find` has loaded and searched for since anything was last unloaded, with the findings.
         self._batch_size = SMALLEST_BATCH
         self._complainers = set()
+        self._borrowing: set[Sdf.Path] = set()  # The prims whose lenders are being loaded.
+        self._troubled: set[Sdf.Path] = set()  # Something was said as these were loaded, and only to whoever loaded them.
         self.lost_layers = LostLayers(stream)
         self.notebook = stream.notebook
         self.variants = VariantChoices(request.variants, self.notebook)
@@ -98,7 +102,9 @@ class Stage:
         self.names = Names(self.notebook)
         self.instances_in_use = set()  # The paths of those whose own properties are targets.
         with blaming("cannot be opened"):
-            self.usd = open_stage(_absolute(request.file))
+            watch_way_to(file := _absolute(request.file))
+            self.usd = open_stage(file)
+        note_stage(self.usd.GetRootLayer())
         if exact_values := exact_values_of(self.usd):
             stream.write("exact_values", text=exact_values)
         bind_for_good(self.usd.GetPathResolverContext())
@@ -106,6 +112,7 @@ class Stage:
         self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)
         self.check_files()
         self._settle([Sdf.Path.absoluteRootPath])
+        self.lenders = Lenders(self.usd)
         self.memory.give_back_what_is_free()
 
     @property
@@ -121,6 +128,9 @@ class Stage:
     def note_sources(self, prim: Usd.Prim) -> None:
         """`load` does this. It is for a prim that is looked at and then left."""
         self._sources.note(prim, self.findings)
+        self.variants.note_offers(prim)
+        if self._troubled and prim.GetPath() in self._troubled:
+            self.findings.is_fickle = True
 
     def files_of(self, layer: Sdf.Layer) -> set[str]:
         return self._sources.files_of(layer)
@@ -129,16 +139,34 @@ class Stage:
         """Loads a prim's own payload, and returns the prim as it then is. An instance, a material and the
         root of skeletons are of use only whole, so the payloads under those are loaded too.
 
-        Every prim comes through here before it is used.
+        Every prim comes through `with_loans`, and then through here, before it is used.
         """
         if not prim.IsLoaded() and not prim.IsInstanceable():
-            prim = self._load([prim.GetPath()], Usd.LoadWithoutDescendants)
+            prim = self.with_loans(self._load([prim.GetPath()], Usd.LoadWithoutDescendants))
         if prim.IsInstanceable() or is_used_whole(prim):
             prim = self.load_whole(prim)
         else:
             self._sources.note_unwalked(prim, self.findings)
         self._look_at_times(prim)
         self.note_sources(prim)
+        return prim
+
+    def with_loans(self, prim: Usd.Prim) -> Usd.Prim:
+        """Loads the payloads that a prim has opinions from though it is not under them, and returns the prim as it then is."""
+        if not self.lenders.of(prim):
+            return prim
+        path = prim.GetPath()
+        asked: set[Sdf.Path] = set()
+        while path not in self._borrowing and (lenders := set(self.lenders.of(prim)) - asked):  # A loan may have further arcs.
+            asked |= lenders
+            self._borrowing.add(path)
+            try:
+                for lender in sorted(lenders):
+                    self.find(lender, needed_by=path)
+            finally:
+                self._borrowing.remove(path)
+            if lacks_a_loan(prim := self.usd.GetPrimAtPath(path)):
+                prim = self._compose_again(prim)
         return prim
 
     def time_codes_a_second(self) -> float:
@@ -153,12 +181,20 @@ class Stage:
         if prim.IsLoaded() and shared in self._complete_prototypes:
             self.notebook.recall(self._complete_prototypes[shared])
             return prim
-        if not prim.IsLoaded() or not all(inner.IsLoaded() for inner in distinct_prims(prim)):
-            prim = self._load([prim.GetPath(), *self._later_copies_of(prim)], Usd.LoadWithDescendants)
-            shared = None
         path = prim.GetPath()
+        served: set[Sdf.Path] = set()
         with self.notebook.apart() as findings:
-            apply_missing_skel_bindings(self._noting_sources(prim, findings))
+            while True:
+                if not prim.IsLoaded() or not all(inner.IsLoaded() for inner in distinct_prims(prim)):
+                    prim = self._load([path, *self._later_copies_of(prim)], Usd.LoadWithDescendants)
+                    shared = None
+                if not self.lenders or not (borrowers := {inner.GetPath() for inner in distinct_prims(prim) if self.lenders.of(inner)} - served):
+                    break
+                served |= borrowers
+                for borrower in filter(None, map(self.usd.GetPrimAtPath, sorted(borrowers))):
+                    self.with_loans(borrower)
+                prim = self.usd.GetPrimAtPath(path)
+            apply_missing_skel_bindings(self._noting_sources(prim))
         if shared:
             self._complete_prototypes[shared] = findings
         return self.usd.GetPrimAtPath(path)
@@ -188,7 +224,7 @@ class Stage:
                 continue  # Loading it again would walk all its nodes for each of their connections.
             if prefix not in self._found:
                 with self.notebook.apart() as findings:
-                    prim = self.load(prim)
+                    prim = self.load(self.with_loans(prim))
                 self._found[prefix] = findings
             way.append(self._found[prefix])
             self.notebook.recall(way[-1])
@@ -249,7 +285,7 @@ class Stage:
         for layer in layers:
             note_resolution(Sdf.Layer.SplitIdentifier(layer.identifier)[0], layer.realPath)
         paths = sorted(layer.realPath for layer in layers)
-        require_unchanged(*paths)
+        check_read(*paths)
         for path in paths:
             self.packages.require_whole(path)
         report_files(self._stream)
@@ -265,12 +301,12 @@ class Stage:
         label = layer.GetDisplayName() if layer.anonymous else Ar.SplitPackageRelativePathInner(file)[1] or file
         return self.names.of(file, f"{os.path.basename(label)} {layer.defaultPrim}")
 
-    def _noting_sources(self, root: Usd.Prim, findings: Findings) -> Iterator[Usd.Prim]:
+    def _noting_sources(self, root: Usd.Prim) -> Iterator[Usd.Prim]:
         """Yields the distinct prims at and under a root, and notes the sources of all that is under the root."""
         for number, prim in enumerate(distinct_prims(root)):
             if number:
-                self._sources.note(prim, findings)
-            self._sources.note_unwalked(prim, findings)
+                self.note_sources(prim)
+            self._sources.note_unwalked(prim, self.findings)
             yield prim
 
     def _look_at_times(self, prim):
@@ -312,18 +348,29 @@ class Stage:
         self._finished += copies
         return copies
 
-    def _load(self, paths, policy):
+    def _load(self, paths, policy, anew=False):
         """Returns the first prim."""
         self.report_complaints(paths[0])
         try:
             with blaming(paths[0]):
-                self.usd.LoadAndUnload(paths, [], policy)
-            self._settle(paths)
+                self.usd.LoadAndUnload(paths, paths if anew else [], policy)
+            with self.notebook.apart() as findings:
+                self._settle(paths)
+            self._troubled.update(paths if findings.is_fickle else ())
         except StageError as error:
             self._stream.note_trouble()
             self._unload(paths)
             raise UnreadablePayload(error) from error
         return self.usd.GetPrimAtPath(paths[0])
+
+    def _compose_again(self, prim: Usd.Prim) -> Usd.Prim:
+        """USD does that for a prim that is unloaded and loaded at once. Within an instance it takes all of the stage."""
+        path, rules = prim.GetPath(), self.usd.GetLoadRules()
+        if not prim.IsInstanceProxy():
+            return self._load([path], Usd.LoadWithDescendants if rules.IsLoadedWithAllDescendants(path) else Usd.LoadWithoutDescendants, anew=True)
+        self.usd.SetLoadRules(rules)
+        self._settle([path])
+        return self.usd.GetPrimAtPath(path)
 
     def _unload_unneeded(self, paths: list[Sdf.Path], in_use: Sdf.Path) -> None:
         """`paths` must include the idle payloads."""
@@ -351,6 +398,7 @@ class Stage:
                     self.variants.apply_under(prim, self._stream)
             self._take_complaints(paths[0])
         for place, text, is_fatal in sorted(map(self._explain, self.usd.GetCompositionErrors())):
+            self.findings.is_fickle = True  # They are those of the whole stage, so no key covers them.
             if is_fatal:
                 self._stream.note_trouble()
             note_complaint(text)

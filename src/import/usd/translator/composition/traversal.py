@@ -173,6 +173,7 @@ class Traversal:
                 pending += self._children_of(self._stage.usd.GetPrimAtPath(path), scope)
 
     def _load_if_shown(self, prim, outer):
+        prim = self._stage.with_loans(prim)
         if not prim.IsActive() or prim.IsA(UsdShade.NodeGraph):
             self._stage.note_sources(prim)
             return None

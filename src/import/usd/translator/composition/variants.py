@@ -2,6 +2,7 @@
 
 import dataclasses
 import re
+from collections.abc import Iterator
 
 from pxr import Usd
 
@@ -34,6 +35,7 @@ class VariantChoices:
     def __init__(self, texts, notebook: Notebook):
         self._notebook = notebook
         self._choices = [Choice.parse(text) for text in texts]
+        self._offers: set[tuple[str, str]] = set()  # As in Findings, of all that this process has loaded.
 
     def apply_under(self, root, stream):
         if not self._choices:
@@ -52,9 +54,19 @@ class VariantChoices:
                 seen.add(prim.GetPrototype().GetPath())
             paths += [child.GetPath() for child in prim.GetFilteredChildren(ACTIVE_PRIMS)]
 
-    def check_all_were_found(self):
+    def note_offers(self, prim: Usd.Prim) -> None:
+        """Of a prim that is used. Who loaded its payload makes no difference, so a memo may have them."""
+        for name in prim.GetVariantSets().GetNames() if self._choices and prim.HasVariantSets() else ():
+            for choice in self._choices_for(prim, name):
+                self._notebook.levels[-1].variants.update((choice.text, variant) for variant in prim.GetVariantSet(name).GetVariantNames())
+
+    def check_all_were_found(self, loading_the_rest: Iterator[object]) -> None:
+        """The iterator loads another payload at each step. A set may be in one that this process has had no need to load."""
+        self._offers |= self._notebook.levels[-1].variants
         for choice in self._choices:
-            offered = {variant for text, variant in self._notebook.levels[-1].variants if text == choice.text}
+            while (choice.text, choice.variant) not in self._offers and next(loading_the_rest, None):
+                pass
+            offered = {variant for text, variant in self._offers if text == choice.text}
             if choice.variant in offered:
                 continue
             if offered:
@@ -63,16 +75,18 @@ class VariantChoices:
                 )
             raise StageError(f"--variant {choice.text}: {choice.prim or 'the stage'} has no such variant set")
 
+    def _choices_for(self, prim: Usd.Prim, name: str) -> list[Choice]:
+        return [choice for choice in self._choices if choice.name == name and choice.prim in (None, str(prim.GetPath()))]
+
     def _change(self, prim, stream):
         """Makes one choice that the prim does not have yet, and returns whether there was one."""
         for name in prim.GetVariantSets().GetNames() if prim.HasVariantSets() else ():
             variants = prim.GetVariantSet(name)
             offered = variants.GetVariantNames()
             wanted = variants.GetVariantSelection()
-            for choice in self._choices:
-                if choice.name == name and choice.prim in (None, str(prim.GetPath())):
-                    self._notebook.levels[-1].variants.update((choice.text, variant) for variant in offered)
-                    wanted = choice.variant if choice.variant in offered else wanted
+            for choice in self._choices_for(prim, name):
+                self._offers.update((choice.text, variant) for variant in offered)
+                wanted = choice.variant if choice.variant in offered else wanted
             if wanted == variants.GetVariantSelection():
                 continue
             if prim.IsInstanceProxy():

@@ -1,5 +1,6 @@
 """Reads a Volume prim, with its fields and its material, as records for ../../volumes.h."""
 
+import contextlib
 import os
 from collections.abc import Iterator
 from typing import Any
@@ -8,6 +9,8 @@ import numpy
 from pxr import Usd, UsdLux, UsdShade
 
 from composition.assets import locate, with_slashes
+from composition.changes import note_use
+from composition.stage import UnreadablePayload
 from composition.traversal import Scope, Traversal
 from context import Context
 from geometry.field_places import FieldPlaces, is_flat, moves, within
@@ -40,6 +43,9 @@ class Volume:
         self._places = FieldPlaces(context, traversal, prim.GetPath(), scope)
         links = (link for link in prim.GetRelationships() if link.GetNamespace() == "field")
         self._fields = {link.GetBaseName(): targets[0] for link in links if (targets := link.GetForwardedTargets())}
+        for path in self._fields.values():  # One that is not drawn may still make the volume count as animated.
+            with contextlib.suppress(UnreadablePayload):
+                context.stage.find(path, needed_by=prim.GetPath())
         is_alone = len(self._fields) == 1 and list(self._fields) not in VELOCITIES
         self._speeds = frozenset() if is_alone else OF_VELOCITIES.intersection(self._fields)
         others = [name for name in self._fields if name not in self._speeds]
@@ -161,7 +167,7 @@ class Volume:
         if not file.resolvedPath:
             context.cannot_read(self._prim, f"{file.path} is missing", "missing-files")
             return None
-        context.findings.files.add(file.resolvedPath)
+        note_use(file.resolvedPath, context.findings)
         grid, index = context.get(asset, "fieldName") or name, context.get(asset, "fieldIndex", 0)
         label = context.stage.names.of(file.resolvedPath, os.path.basename(file.path))
         place = self._places.of(asset.GetPath())

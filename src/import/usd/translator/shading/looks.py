@@ -143,8 +143,8 @@ class Looks:
             look = self._write(material, gprim, surface, outputs_for_layers(self._context, reader, has_uv), *traits[2:])
             look = dataclasses.replace(look, light=light, has_subsurface=SUBSURFACE in subjects, subjects=subjects, catches_shadows=catches_shadows)
             # What follows is said only for a material's first prim.
-            findings.is_fickle |= bool(material and self._context.stream.scribe and changes(material.GetPrim()))
-        if material and self._context.stage.is_animated and traits not in self._primvars_read and changes(material.GetPrim()):
+            findings.is_fickle |= (varies := bool(material and changes(material.GetPrim())))
+        if material and varies and traits not in self._primvars_read:
             if is_ever_a_lamp(material.GetPrim()):
                 self._changing_lamps.add(material.GetPath())
                 self._note_lamp(material, gprim)

@@ -31,7 +31,7 @@ COPIED_MEMORY = 8 << 20  # Of that, for the shared pages that it writes to.
 def read_world(world: World) -> None:
     stage = world.context.stage
     descent = Descent(stage, world.traversal)
-    Crew(world, descent, units_under(stage.usd.GetPseudoRoot())).walk()
+    Crew(world, descent, units_under(stage.usd.GetPseudoRoot(), stage.lenders)).walk()
     descent.finish()
 
 

@@ -1,15 +1,12 @@
 """A unit's key, which changes whenever the unit's records may. See journal/stage-units.md."""
 
 import functools
-import pathlib
 from typing import NamedTuple
 
-import pxr
-from pxr import Ar, Sdf
+from pxr import Sdf
 
-from composition.assets import resolve_tiles
-from composition.changes import note_resolution, stamp_of, tiles_for
 from composition.materialx_documents import studio_files
+from composition.stamps import stamp_of
 from context import Context
 from findings import Findings
 from sharing.opinions import Opinions, Place, metadata_of
@@ -29,13 +26,13 @@ class Key(NamedTuple):
 
 class UnitKeys:
     """A key is made from what a reading of the unit needed, and loads no payload. So it can be made again, from the
-    findings of an earlier reading, to tell whether that reading still holds. It leaves out the shutter."""
+    findings of an earlier reading, to tell whether that reading still holds. It leaves out the shutter, and the searches,
+    whose answers are among the findings."""
 
     def __init__(self, context: Context, settings: object) -> None:
         """`settings` has whatever the render settings decide about the walk, as JSON values."""
         self._context = context
         self._settings = settings
-        self._resolved: dict[tuple[str, str], list[str]] = {}
 
     def slot_of(self, unit: Unit) -> str:
         """Names the unit among those of all stages, whatever is edited in it."""
@@ -59,20 +56,9 @@ class UnitKeys:
             unit.paths,
             list(filter(None, opinions.values())),
             [(file, stamp_of(file)) for file in sorted(findings.files)],
-            [self._resolve(*search) for search in sorted(findings.searches)],
-            [self._tiles(*search) for search in sorted(findings.tile_sets)],
             findings.is_animated and (self._context.time.GetValue(), stage.GetStartTimeCode(), stage.GetEndTimeCode()),
         )
         return Key(value, {version: said or "" for version, said in opinions.items()})
-
-    def were_read_as_resolved(self, findings: Findings) -> bool:
-        """False if a resolver has changed its answer since the reading, as when an asset is published meanwhile.
-        A key made now would then name the new version, for the records of the old one."""
-        if not plugins.has_resolver():
-            return True
-        found = {self._resolve(*search)[0] for search in findings.searches}
-        found.update(tile for search in findings.tile_sets for tile in self._tiles(*search))
-        return found <= findings.files
 
     def took_long(self, key: Key, earlier: Key) -> bool:
         """Whether making a key again meant looking at a large layer."""
@@ -82,37 +68,17 @@ class UnitKeys:
     def _of_stage(self) -> str:
         """What every unit depends on. Ferry itself keeps the memos of its different builds apart."""
         stage = self._context.stage.usd
-        wheels = sorted(path.name for path in pathlib.Path(pxr.__path__[0]).parent.glob("*.dist-info"))
         relocates = [repr(layer.relocates) for layer in stage.GetLayerStack() if layer.HasRelocates()]
         library = [(file, stamp_of(file)) for file in studio_files()]
         metadata = {*metadata_of(stage.GetRootLayer(), OF_THE_SHOT)}, {*metadata_of(stage.GetSessionLayer(), OF_THE_SHOT)}
         whole = sorted(metadata[0]), sorted(metadata[1] - metadata[0]), stage.GetMutedLayers()
-        return digest(self._context.request.variants, self._settings, whole, relocates, wheels, library, plugins.identity())
+        return digest(self._context.request.variants, self._settings, whole, relocates, library, plugins.identity())
 
     @functools.cached_property
     def _layers(self) -> list[Opinions]:
         stage = self._context.stage
         layers = [layer for layer in stage.usd.GetLayerStack() if layer != stage.usd.GetSessionLayer()]
         return [Opinions(stage.usd, layer, stage.files_of(layer)) for layer in layers]
-
-    def _tiles(self, pattern: str, user: str) -> list[str]:
-        if not plugins.has_resolver():
-            return tiles_for(pattern, user)
-        return list(resolve_tiles(lambda name: self._resolve(name, user)[0], pattern).values())
-
-    def _resolve(self, name: str, user: str) -> list[str]:
-        """As USD does it for the stage, and as the translator does it for itself."""
-        if (name, user) not in self._resolved:
-            resolver = Ar.GetResolver()
-            found = self._resolved[name, user] = []
-            asset = Sdf.Layer.SplitIdentifier(name)[0]
-            for where in (self._context.stage.usd.GetPathResolverContext(), Ar.ResolverContext()):
-                with Ar.ResolverContextBinder(where):
-                    identifier = resolver.CreateIdentifier(asset, Ar.ResolvedPath(user))
-                    found.append(resolver.Resolve(identifier).GetPathString())
-                if len(found) == 1:
-                    note_resolution(identifier, found[0])
-        return self._resolved[name, user]
 
 
 def _places_of(unit: Unit, findings: Findings) -> tuple[list[Place], list[Place]]:

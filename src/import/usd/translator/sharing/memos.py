@@ -10,13 +10,15 @@ from typing import Any
 from pxr import Sdf
 
 from composition.changes import note_again
+from composition.searches import Answers
 from context import Context
 from sharing.keys import UnitKeys
 from sharing.scribe import Memo, Scribe, Turn
 from sharing.units import Unit
 
 # A memo may be another person's, so it can name nothing else.
-CLASSES = {"sharing.scribe Memo", "sharing.scribe Turn", "sharing.keys Key", "findings Findings", "findings PassedBy", "shading.looks Absorber"}
+CLASSES = {"sharing.scribe Memo", "sharing.scribe Turn", "sharing.keys Key", "findings Findings", "findings PassedBy",
+           "findings Search", "findings TileSet", "shading.looks Absorber"}
 DIGEST_OF_STUB = re.compile(rb'\{"kind": "stub", "digest": "(\w+)"')
 SLOTS_IN_A_QUESTION = 4096
 
@@ -38,6 +40,7 @@ class Memos:
         self._context = context
         self._keys = keys
         self._scribe = scribe
+        self._answers = Answers(context.stage.usd.GetPathResolverContext())
         self._wanted = set(wanted or ())
         self._wanted_within: dict[Sdf.Path, set[str]] = {}  # By the prims of the units that have been passed over.
         self._bundles: dict[str, bytes] = {}  # By slot, and compressed.
@@ -85,6 +88,8 @@ class Memos:
             return None
         key = self._keys.of(unit, memo.findings, memo.key.opinions)
         if key.value != memo.key.value or (memo.shutter and memo.shutter != repr(self._context.shutter())):
+            return None
+        if not self._answers.are_as_in(memo.findings):
             return None
         if self._keys.took_long(key, memo.key):
             self._scribe.keep(slot, memo._replace(key=key))

@@ -7,8 +7,8 @@ from collections.abc import Iterable, Sized
 
 from pxr import Sdf, Usd
 
-from composition.changes import stamp_of
 from composition.overlays import COPIES
+from composition.stamps import stamp_of
 from stream import digest
 
 Place = tuple[Sdf.Path, bool]  # A prim, and whether all that is under it counts.

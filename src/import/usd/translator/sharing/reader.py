@@ -43,7 +43,7 @@ class UnitReader:
                     if traversal.yields(*found):
                         self._add(*found)
                     if has_units:
-                        (read_inner or self._read_all)(units_under(stage.usd.GetPrimAtPath(path)))
+                        (read_inner or self._read_all)(units_under(stage.usd.GetPrimAtPath(path), stage.lenders))
             stage.report_complaints(unit.stops[-1].path)
         if self._context.request.lists_units:
             self._list(unit, findings)

@@ -13,6 +13,7 @@ from typing import Any, BinaryIO, NamedTuple
 import numpy
 from pxr import Sdf
 
+from composition.materialx_documents import note_studio_library
 from context import Context
 from findings import Findings
 from sharing.keys import Key, UnitKeys
@@ -143,7 +144,7 @@ class Scribe:
         finally:
             turns, size = self._units.pop(), self._sizes.pop()
         # What a hidden prim will show is found by other means than the walk's, which note no needs.
-        if size > self._most or findings.is_fickle or findings.hidden or not self._keys.were_read_as_resolved(findings):
+        if size > self._most or findings.is_fickle or findings.hidden:
             return
         bundles = sorted((*self._bundles[shared], shared) for shared in findings.shared if shared in self._bundles)
         if any(where is None for _, where, _ in bundles):
@@ -152,6 +153,7 @@ class Scribe:
             return
         for turn in turns:
             turn.records = [(None, b"".join(record for _, record in turn.records))]
+        note_studio_library(findings)
         shutter = repr(self._context.shutter()) if findings.uses_shutter else ""
         self.keep(slot, Memo(self._keys.of(unit, findings), shutter, findings, [(shared, str(where)) for _, where, shared in bundles], _packed(turns)))
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from pxr import Sdf, Usd, UsdGeom, UsdShade, UsdSkel
 
+from composition.borrowing import Lenders
 from composition.prim_types import TypeTest
 
 MEAN_RUN, LONGEST_RUN = 32, 256  # In prims.
@@ -50,11 +51,12 @@ class Unit:
         return " ".join([stop.path.pathString for stop in self.stops])
 
 
-def units_under(root: Usd.Prim) -> list[Unit]:
+def units_under(root: Usd.Prim, lenders: Lenders) -> list[Unit]:
     """Lists them in the stage's order. It loads nothing, and the list does not depend on which payloads are loaded.
 
     A run ends before a prim whose path has a certain hash, so that a new prim changes only the runs next to it.
     An instance is one prim of a run even if it has a payload, since its copies share the reading of that payload.
+    A prim that borrows from a payload elsewhere counts as having one, since its children are not known yet.
     """
     units: list[Unit] = []
     run: list[Stop] = []  # It is empty if the next prim must start a unit.
@@ -63,7 +65,7 @@ def units_under(root: Usd.Prim) -> list[Unit]:
     next(prims)
     for prim in prims:
         path, is_instance = prim.GetPath(), prim.IsInstanceable()
-        is_payload = prim.HasPayload() and not is_instance
+        is_payload = not is_instance and (prim.HasPayload() or bool(lenders.of(prim)))
         reach = Reach.LATER_STOPS
         if is_payload or is_instance or is_walked_whole(prim):
             prims.PruneChildren()

@@ -64,9 +64,8 @@ class Roster:
             if is_animated(self._context, prim, scope) or self._has_changing_prototypes(prim):
                 self._context.findings.hidden.add(str(prim.GetPath()))
         elif prim.IsInstance():
-            # Whether the whole stage is animated must not decide what a memo has.
-            findings = self._context.findings
-            findings.is_fickle |= bool(self._context.stream.scribe) and not findings.is_animated and self._any_part_varies(prim.GetPrototype())
+            # Whether other units are animated must not decide what this one writes.
+            self._context.findings.is_animated |= self._any_part_varies(prim.GetPrototype())
             if self._stage.is_animated and (self._of_instance(prim).varies or is_animated(self._context, prim, scope)):
                 self._write(prim, self._with_box(self._of_instance(prim), prim.GetPrototype()))
         elif self._stage.is_animated and _is_seen(prim) and is_animated(self._context, prim, scope):

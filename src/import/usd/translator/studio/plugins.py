@@ -9,12 +9,13 @@ import re
 import sys
 
 import numpy
+import pxr
 from pxr import Ar, Plug, Sdf, Tf, Usd
 
 from studio.python import CHOICE
 
 OWN_FORMATS = {"usd", "usda", "usdc", "usdz"}
-SETTING_OF_USD = re.compile(r"(PXR|USD[A-Z]*|SDF|SDR|PCP|GF|TS|VT)_")
+SETTING_OF_USD = re.compile(r"(PXR|USD[A-Z]*|AR|SDF|SDR|PCP|GF|TF|TS|VT)_")
 # The plug-ins that they bring in count, and so does what each search finds.
 SEARCH_PATHS = ("PXR_PLUGINPATH_NAME", "PXR_AR_DEFAULT_SEARCH_PATH")
 # A host has such plug-ins, and the publisher of a set may not.
@@ -66,12 +67,20 @@ _binders: list[Ar.ResolverContextBinder] = []
 
 def identity() -> list[object]:
     """It differs between two installations that may read one stage differently. Equal copies on two machines share it."""
+    wheels = sorted(path.name for path in pathlib.Path(pxr.__path__[0]).parent.glob("*.dist-info"))
     if not CHOICE:
-        return []
+        return [sys.version_info[:2], wheels, _settings()]
     plugins = sorted(_identity_of(plugin) for plugin in Plug.Registry().GetAllPlugins() if not _is_for_viewers(plugin))
-    settings = sorted(item for item in os.environ.items() if SETTING_OF_USD.match(item[0]) and item[0] not in SEARCH_PATHS)
     materialx = importlib.util.find_spec("MaterialX")
-    return [sys.version, Usd.GetVersion(), numpy.__version__, materialx and _version_of(materialx.origin or ""), plugins, settings]
+    return [sys.version, Usd.GetVersion(), numpy.__version__, materialx and _version_of(materialx.origin or ""), plugins, wheels, _settings()]
+
+
+def _settings() -> list[object]:
+    """Any USD obeys these, the wheel's too. A plug-in may define settings of any name, and a file may have more."""
+    names = (name for name in os.environ if name.isascii() and name not in SEARCH_PATHS)
+    settings: list[object] = [(name, os.environ[name]) for name in sorted(names) if SETTING_OF_USD.match(name) or Tf.GetEnvSetting(name) is not None]
+    file = pathlib.Path(os.environ.get("PIXAR_TF_ENV_SETTING_FILE", ""))
+    return [*settings, file.read_text(errors="replace") if file.is_file() and os.access(file, os.R_OK) else ""]
 
 
 def _is_for_viewers(plugin: Plug.Plugin) -> bool:

@@ -1,0 +1,56 @@
+"""Prims that have opinions from a payload which is not above them: one that is relocated out of a payload, or whose class
+is within one. USD gives such a prim those opinions only if the payload is loaded when the prim is composed."""
+
+from pxr import Pcp, Sdf, Usd
+
+from composition.nodes import by_strength
+
+# USD repeats each of these in the stage's own layers, as an arc of the prim itself. A reference takes a payload unasked.
+BORROWING_ARCS = {Pcp.ArcTypeRelocate, Pcp.ArcTypeInherit, Pcp.ArcTypeSpecialize}
+
+
+class Lenders:
+    """It is false for a stage without payloads."""
+
+    def __init__(self, stage: Usd.Stage) -> None:
+        self._stage = stage
+        self._has_payloads = bool(stage.FindLoadable())
+        self._asking: set[Sdf.Path] = set()
+
+    def __bool__(self) -> bool:
+        return self._has_payloads
+
+    def of(self, prim: Usd.Prim) -> list[Sdf.Path]:
+        """The parents of the prims that it borrows from. Whether it has any does not depend on what is loaded."""
+        if not self._has_payloads or not (root := prim.GetPrimIndex().rootNode):
+            return []
+        sources = [node.path for node in root.children if node.arcType in BORROWING_ARCS and not node.IsDueToAncestor()]
+        parents = (source.StripAllVariantSelections().GetParentPath() for source in sources)
+        return [parent for parent in parents if self._is_loaded_apart(parent, root.path)]
+
+    def _is_loaded_apart(self, path: Sdf.Path, borrower: Sdf.Path) -> bool:
+        for prefix in path.GetPrefixes():
+            if not (prim := self._stage.GetPrimAtPath(prefix)):
+                break
+            if borrower.HasPrefix(prefix):
+                if prim.IsInstance():  # It is loaded whole.
+                    break
+            elif prim.HasPayload() or self._borrows(prim):
+                return True
+        return False
+
+    def _borrows(self, prim: Usd.Prim) -> bool:
+        """Two prims may each have a class within the other."""
+        if (path := prim.GetPath()) in self._asking:
+            return False
+        self._asking.add(path)
+        borrows = bool(self.of(prim))
+        self._asking.remove(path)
+        return borrows
+
+
+def lacks_a_loan(prim: Usd.Prim) -> bool:
+    """Whether it would have more opinions if it were composed now."""
+    indexes = prim.GetPrimIndex(), prim.ComputeExpandedPrimIndex()
+    has, would_have = (sum(node.hasSpecs and node.CanContributeSpecs() for node in by_strength(index.rootNode)) for index in indexes)
+    return bool(has < would_have)
