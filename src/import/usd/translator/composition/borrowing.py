@@ -14,7 +14,8 @@ class Lenders:
 
     def __init__(self, stage: Usd.Stage) -> None:
         self._stage = stage
-        self._has_payloads = bool(stage.FindLoadable())
+        roots = stage.GetPseudoRoot(), *stage.GetPrototypes()  # USD's own search would go through every copy of a nest of instances.
+        self._has_payloads = any(any(map(Usd.Prim.HasPayload, Usd.PrimRange.AllPrims(root))) for root in roots)
         self._asking: set[Sdf.Path] = set()
 
     def __bool__(self) -> bool:
@@ -54,3 +55,13 @@ def lacks_a_loan(prim: Usd.Prim) -> bool:
     indexes = prim.GetPrimIndex(), prim.ComputeExpandedPrimIndex()
     has, would_have = (sum(node.hasSpecs and node.CanContributeSpecs() for node in by_strength(index.rootNode)) for index in indexes)
     return bool(has < would_have)
+
+
+def compose_again(prim: Usd.Prim) -> None:
+    """USD does that for a prim that is unloaded and loaded at once. Within an instance it takes all of the stage."""
+    stage, path = prim.GetStage(), prim.GetPath()
+    rules = stage.GetLoadRules()
+    if prim.IsInstanceProxy():
+        stage.SetLoadRules(rules)
+    else:
+        stage.LoadAndUnload([path], [path], Usd.LoadWithDescendants if rules.IsLoadedWithAllDescendants(path) else Usd.LoadWithoutDescendants)

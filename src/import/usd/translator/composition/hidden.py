@@ -25,7 +25,8 @@ class PayloadWatcher(Protocol):
 
 def prims_under(stage: Stage, roots: Iterable[str], watcher: PayloadWatcher) -> Iterator[Usd.Prim]:
     """None is within an instance or a point instancer. It loads one payload at a time, but not those of instances."""
-    pending = [(path, True) for path in sorted(map(Sdf.Path, roots), reverse=True)]
+    starts = set(map(Sdf.Path, roots))
+    pending = [(path, True) for path in sorted(starts, reverse=True)]
     served = None  # The prim whose materials, and those from above it, were the last to be loaded.
     while pending:
         path, is_new = pending.pop()
@@ -35,7 +36,10 @@ def prims_under(stage: Stage, roots: Iterable[str], watcher: PayloadWatcher) -> 
                 watcher.leaves(path)
                 stage.finish(path)
                 continue
-            prim = stage.usd.GetPrimAtPath(path) or stage.peek_at(path)
+            if path in starts:  # Another process may have been the one to walk down to it.
+                stage.peek_at(path.GetParentPath())
+            if prim := stage.usd.GetPrimAtPath(path):
+                prim = stage.with_loans(prim, is_used=False)
             if opens := may_show(prim) and not prim.IsLoaded() and not prim.IsInstanceable():
                 if not watcher.enters(prim):
                     continue
@@ -57,23 +61,28 @@ def prims_under(stage: Stage, roots: Iterable[str], watcher: PayloadWatcher) -> 
 
 
 def loading_each_payload(stage: Stage) -> Iterator[Sdf.Path]:
-    """Of the whole stage, shown or not, one at a time. What was loaded before may be unloaded meanwhile."""
-    pending = [(path, True) for path in Sdf.Path.RemoveDescendentPaths(stage.usd.FindLoadable())]
+    """Of the whole stage, shown or not, one at a time. Of the instances of an asset, the first stands for all."""
+    pending, assets = [(Sdf.Path.absoluteRootPath, True)], set()
     while pending:
         path, is_new = pending.pop()
         with contextlib.suppress(StageError):
             if not is_new:
                 stage.finish(path)
-            elif stage.peek_at(path):
+                continue
+            if (prim := stage.usd.GetPrimAtPath(path)) and prim.IsInstanceable():
+                if asset_in(prim) in assets:
+                    continue
+                assets.add(asset_in(prim))
+            if prim := stage.peek_at(path):
                 yield path
-                within = Sdf.Path.RemoveDescendentPaths([inner for inner in stage.usd.FindLoadable(path) if inner != path])
-                pending += [(path, False), *((inner, True) for inner in within)]
+                within = [inner.GetPath() for inner in distinct_prims(prim) if inner.HasPayload() and inner != prim]
+                pending += [(path, False), *((inner, True) for inner in Sdf.Path.RemoveDescendentPaths(within))]
 
 
 def _peek_at_materials(stage: Stage, prims: list[Usd.Prim]) -> None:
     bindings = (one for prim in prims for one in prim.GetAuthoredRelationships() if one.GetName().startswith("material:binding"))
     for target in [target for binding in bindings for target in binding.GetTargets()]:
-        if not (found := stage.usd.GetPrimAtPath(target.GetPrimPath())) or not found.IsLoaded():
+        if not (found := stage.usd.GetPrimAtPath(target.GetPrimPath())) or not found.IsLoaded() or stage.lenders.of(found):
             with contextlib.suppress(StageError):
                 stage.peek_at(target)
         if target.IsPropertyPath():
@@ -112,7 +121,8 @@ def peek_at_whole(stage: Stage, path: Sdf.Path) -> list[Sdf.Path]:
                 with contextlib.suppress(StageError):
                     stage.peek_at(payload)
             prims = list(distinct_prims(found)) if (found := stage.usd.GetPrimAtPath(root)) else []
-            pending = [prim.GetPath() for prim in prims if prim.HasPayload() and not prim.IsLoaded() and prim.GetPath() not in tried]
+            waiting = (prim for prim in prims if (prim.HasPayload() and not prim.IsLoaded()) or stage.lenders.of(prim))
+            pending = [prim.GetPath() for prim in waiting if prim.GetPath() not in tried]
         for instancer in filter(None, map(UsdGeom.PointInstancer, prims)):
             roots.extend([target for target in instancer.GetPrototypesRel().GetForwardedTargets() if target not in roots])
         _peek_at_materials(stage, prims)

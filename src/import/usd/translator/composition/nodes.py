@@ -14,7 +14,7 @@ def by_strength(node: Pcp.NodeRef) -> Iterator[Pcp.NodeRef]:
 
 def own_nodes(root: Pcp.NodeRef) -> list[Pcp.NodeRef]:
     """Those that a prim does not owe to its ancestors' arcs, by strength."""
-    own = []
+    own: list[Pcp.NodeRef] = []
     for child in root.children:
         own += own_nodes(child) if child.IsDueToAncestor() else by_strength(child)
     return own

@@ -1,5 +1,6 @@
 """A stage that is never in memory whole."""
 
+import contextlib
 import operator
 import os
 import re
@@ -8,7 +9,7 @@ from collections.abc import Iterator
 from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.arcs import ArcMender
-from composition.borrowing import Lenders, lacks_a_loan
+from composition.borrowing import Lenders, compose_again, lacks_a_loan
 from composition.changes import check_read, note_complaint, note_resolution, note_searches, note_stage, report_files
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
@@ -16,6 +17,7 @@ from composition.names import Names
 from composition.lost_layers import LostLayers
 from composition.materialx_layers import MaterialXLayers
 from composition.memory import MemoryLimit
+from composition.nodes import own_nodes
 from composition.old_rigs import apply_missing_skel_bindings
 from composition.overlays import exact_values_of, open_stage
 from composition.packages import Packages
@@ -113,6 +115,7 @@ class Stage:
         self.check_files()
         self._settle([Sdf.Path.absoluteRootPath])
         self.lenders = Lenders(self.usd)
+        self._choose_named_variants()
         self.memory.give_back_what_is_free()
 
     @property
@@ -151,22 +154,29 @@ class Stage:
         self.note_sources(prim)
         return prim
 
-    def with_loans(self, prim: Usd.Prim) -> Usd.Prim:
+    def with_loans(self, prim: Usd.Prim, is_used: bool = True) -> Usd.Prim:
         """Loads the payloads that a prim has opinions from though it is not under them, and returns the prim as it then is."""
         if not self.lenders.of(prim):
             return prim
         path = prim.GetPath()
         asked: set[Sdf.Path] = set()
-        while path not in self._borrowing and (lenders := set(self.lenders.of(prim)) - asked):  # A loan may have further arcs.
+        while prim and path not in self._borrowing and (lenders := set(self.lenders.of(prim)) - asked):  # A loan may have further arcs.
             asked |= lenders
             self._borrowing.add(path)
             try:
                 for lender in sorted(lenders):
-                    self.find(lender, needed_by=path)
+                    if is_used:
+                        self.find(lender, needed_by=path)
+                    else:
+                        self.peek_at(lender)
             finally:
                 self._borrowing.remove(path)
             if lacks_a_loan(prim := self.usd.GetPrimAtPath(path)):
-                prim = self._compose_again(prim)
+                if is_used:
+                    self.report_complaints(path)
+                compose_again(prim)
+                (self._settle_anew if is_used else self._settle_quietly)([path])
+                prim = self.usd.GetPrimAtPath(path)
         return prim
 
     def time_codes_a_second(self) -> float:
@@ -184,6 +194,9 @@ class Stage:
         path = prim.GetPath()
         served: set[Sdf.Path] = set()
         with self.notebook.apart() as findings:
+            if self.variants and prim.IsInstanceable() and not prim.IsLoaded():
+                self._choose_variants_in_sources_of(prim)
+                prim = self.usd.GetPrimAtPath(path)
             while True:
                 if not prim.IsLoaded() or not all(inner.IsLoaded() for inner in distinct_prims(prim)):
                     prim = self._load([path, *self._later_copies_of(prim)], Usd.LoadWithDescendants)
@@ -237,13 +250,14 @@ class Stage:
     def peek_at(self, path):
         """As `find`, for a prim that is not used. So nothing is said of what its payloads lack."""
         for prefix in path.GetPrimPath().GetPrefixes():
-            if (prim := self.usd.GetPrimAtPath(prefix)) and prim.IsActive() and not prim.IsLoaded():
-                self._finished.append(prefix)
-                with blaming(prefix):
+            if not (prim := self.usd.GetPrimAtPath(prefix)):
+                break
+            with blaming(prefix):
+                if prim.IsActive() and not prim.IsLoaded():
+                    self._finished.append(prefix)
                     self.usd.LoadAndUnload([prefix], [], Usd.LoadWithoutDescendants)
-                    self.variants.apply_under(self.usd.GetPrimAtPath(prefix), self._stream)
-                    while self._diagnostics.TakeUncoalescedDiagnostics() and self._arcs.mend(self.usd):
-                        self.variants.apply_under(self.usd.GetPrimAtPath(prefix), self._stream)
+                    self._settle_quietly([prefix])
+                self.with_loans(self.usd.GetPrimAtPath(prefix), is_used=False)
         self._diagnostics.TakeUncoalescedDiagnostics()
         return self.usd.GetPrimAtPath(path.GetPrimPath())
 
@@ -301,6 +315,16 @@ class Stage:
         label = layer.GetDisplayName() if layer.anonymous else Ar.SplitPackageRelativePathInner(file)[1] or file
         return self.names.of(file, f"{os.path.basename(label)} {layer.defaultPrim}")
 
+    def _choose_named_variants(self) -> None:
+        """A choice at one prim reaches the prims that copy it, and these may be read by a process that never loads that one."""
+        if paths := [path for path in self.variants.named_prims() if not ((prim := self.usd.GetPrimAtPath(path)) and prim.IsLoaded())]:
+            with contextlib.suppress(StageError), self._stream.muted():
+                for path in paths:
+                    self.peek_at(path)
+            self.check_files()
+            self._unload(self._finished)
+            self._finished.clear()
+
     def _noting_sources(self, root: Usd.Prim) -> Iterator[Usd.Prim]:
         """Yields the distinct prims at and under a root, and notes the sources of all that is under the root."""
         for number, prim in enumerate(distinct_prims(root)):
@@ -348,29 +372,38 @@ class Stage:
         self._finished += copies
         return copies
 
-    def _load(self, paths, policy, anew=False):
+    def _load(self, paths, policy):
         """Returns the first prim."""
         self.report_complaints(paths[0])
         try:
             with blaming(paths[0]):
-                self.usd.LoadAndUnload(paths, paths if anew else [], policy)
-            with self.notebook.apart() as findings:
-                self._settle(paths)
-            self._troubled.update(paths if findings.is_fickle else ())
+                self.usd.LoadAndUnload(paths, [], policy)
+            self._settle_anew(paths)
         except StageError as error:
             self._stream.note_trouble()
             self._unload(paths)
             raise UnreadablePayload(error) from error
         return self.usd.GetPrimAtPath(paths[0])
 
-    def _compose_again(self, prim: Usd.Prim) -> Usd.Prim:
-        """USD does that for a prim that is unloaded and loaded at once. Within an instance it takes all of the stage."""
-        path, rules = prim.GetPath(), self.usd.GetLoadRules()
-        if not prim.IsInstanceProxy():
-            return self._load([path], Usd.LoadWithDescendants if rules.IsLoadedWithAllDescendants(path) else Usd.LoadWithoutDescendants, anew=True)
-        self.usd.SetLoadRules(rules)
-        self._settle([path])
-        return self.usd.GetPrimAtPath(path)
+    def _settle_anew(self, paths: list[Sdf.Path]) -> None:
+        with self.notebook.apart() as findings:
+            self._settle(paths)
+        self._troubled.update(paths if findings.is_fickle else ())
+
+    def _settle_quietly(self, paths: list[Sdf.Path]) -> None:
+        for path in paths:
+            self.variants.apply_under(self.usd.GetPrimAtPath(path), self._stream)
+            while self._diagnostics.TakeUncoalescedDiagnostics() and self._arcs.mend(self.usd):
+                self.variants.apply_under(self.usd.GetPrimAtPath(path), self._stream)
+
+    def _choose_variants_in_sources_of(self, instance: Usd.Prim) -> None:
+        """A choice cannot be made within an instance, but one that is made in a prim which it copies reaches it."""
+        root = instance.GetPrimIndex().rootNode
+        stack = root.layerStack.identifier
+        for path in [node.path for node in own_nodes(root) if node.layerStack.identifier == stack and not node.path.ContainsPrimVariantSelection()]:
+            if not instance.GetPath().HasPrefix(path) and (source := self.find(path)) and source.IsActive():
+                self.load_whole(source)
+                self._finished.append(path)
 
     def _unload_unneeded(self, paths: list[Sdf.Path], in_use: Sdf.Path) -> None:
         """`paths` must include the idle payloads."""

@@ -4,7 +4,7 @@ import dataclasses
 import re
 from collections.abc import Iterator
 
-from pxr import Usd
+from pxr import Sdf, Usd
 
 from composition.distinct import ACTIVE_PRIMS
 from findings import Notebook
@@ -36,6 +36,12 @@ class VariantChoices:
         self._notebook = notebook
         self._choices = [Choice.parse(text) for text in texts]
         self._offers: set[tuple[str, str]] = set()  # As in Findings, of all that this process has loaded.
+
+    def __bool__(self) -> bool:
+        return bool(self._choices)
+
+    def named_prims(self) -> list[Sdf.Path]:
+        return [Sdf.Path(choice.prim) for choice in self._choices if choice.prim and Sdf.Path.IsValidPathString(choice.prim)]
 
     def apply_under(self, root, stream):
         if not self._choices:

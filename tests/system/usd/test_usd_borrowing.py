@@ -1,0 +1,63 @@
+"""A prim has its opinions from a payload that is not above it, as it does in USD when all payloads are loaded."""
+
+import json
+import os
+
+from usd_stages import BLACK, BLUE, GREEN, RED, UsdTest, at, colored, prim, square
+
+ROOM = "payload = @./room.usda@</room>"
+
+
+def relocates(*pairs):
+    return "relocates = {\n" + ",\n".join(f"<{source}>: <{target}>" for source, target in pairs) + "\n}"
+
+
+class Borrowing(UsdTest):
+    def setUp(self):
+        super().setUp()
+        self.layer("saucer.usda", square("saucer", 1, 0, colored(BLUE)))
+        cup = prim("Xform", "cup", square("bowl", 0, 0, colored(RED)), prim("Mesh", "saucer", metadata="payload = @./saucer.usda@</saucer>"))
+        painted = prim("", "_painted", square("sign", 3, 0, colored(RED)), specifier="class")
+        self.layer("room.usda", prim("Xform", "room", cup, square("table", 2, 0, colored(GREEN)), painted))
+
+    def test_a_relocated_prim_is_drawn_before_or_after_its_payload(self):
+        prims = [prim("Xform", "hand", at(4, 0)), prim("Xform", "room", metadata=ROOM)]
+        for order in (prims, prims[::-1]):
+            stage = self.stage(*order, metadata=relocates(("/room/cup", "/hand/cup")))
+            self.assert_row(self.albedo(stage), [BLACK, BLACK, GREEN, BLACK, RED, BLUE])
+
+    def test_so_is_one_out_of_a_payload_that_is_hidden_or_within_another(self):
+        self.layer("house.usda", prim("Xform", "house", prim("Xform", "room", metadata=ROOM)))
+        house = prim("Xform", "house", 'token visibility = "invisible"', metadata="payload = @./house.usda@</house>")
+        stage = self.stage(prim("Xform", "hand"), house, metadata=relocates(("/house/room/cup", "/hand/cup")))
+        self.assert_row(self.albedo(stage), [RED, BLUE, BLACK])
+
+    def test_an_asset_may_relocate_and_be_copied_or_instanced(self):
+        parts = prim("Xform", "hand", at(0, 1)), prim("Xform", "room", metadata=ROOM)
+        self.layer("set.usda", prim("Xform", "set", *parts), metadata=relocates(("/set/room/cup", "/set/hand/cup")))
+        for arcs in ("references = @./set.usda@</set>", "payload = @./set.usda@</set>", "payload = @./set.usda@</set>\ninstanceable = true"):
+            with self.subTest(arcs):
+                pixels = self.albedo(self.stage(prim("Xform", "copy", at(4, 0), metadata="references = </set>"), prim("Xform", "set", at(0, 0), metadata=arcs)))
+                self.assert_row(pixels, [BLACK, BLACK, GREEN, BLACK] * 2)
+                self.assert_row(pixels, [RED, BLUE, BLACK, BLACK] * 2, y=1)
+
+    def test_a_class_may_be_in_a_payload(self):
+        room = prim("Xform", "room", 'token visibility = "invisible"', metadata=ROOM)
+        for arc in ("inherits", "specializes"):
+            heir = prim("Xform", "heir", metadata=f"{arc} = </room/_painted>")
+            shapes = {
+                "plain": [heir],
+                "an instance": [heir.replace("(\n", "(\ninstanceable = true\n")],
+                "within an instance": [prim("", "_group", heir, specifier="class"), prim("Xform", "one", metadata="references = </_group>\ninstanceable = true")],
+                "a prototype": [prim("PointInstancer", "few", "rel prototypes = <heir>\nint[] protoIndices = [0]\npoint3f[] positions = [(0, 0, 0)]", heir)],
+            }
+            for shape, prims in shapes.items():
+                with self.subTest(arc, shape=shape):
+                    self.assert_row(self.albedo(self.stage(*prims, room)), [BLACK, BLACK, BLACK, RED])
+
+    def test_the_scene_is_the_same_on_one_core_as_on_several(self):
+        rooms = [prim("Xform", f"room{n}", at(4 * n, 0), metadata=ROOM) for n in range(16)]
+        stage = self.stage(prim("Xform", "hand"), *rooms, metadata=relocates(*((f"/room{n}/cup", f"/hand/cup{n}") for n in range(16))))
+        alone = self.ferry("info", stage, "--json", preexec_fn=lambda: os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]))
+        self.assertEqual(json.loads(alone.stdout), self.info(stage))
+        self.assertEqual(json.loads(alone.stdout)["triangles"], 16 * 6)
