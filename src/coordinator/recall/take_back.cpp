@@ -44,6 +44,7 @@ class Mender {
     for (const auto& job : parse_records<pb::JobRecord>(entries_, Job::kPrefix))
       needed_scenes_.insert(HeldScene::kPrefix + job.scene());
     for_each_forgotten(RecordedSequence::kReelPrefix, &Mender::replace);
+    for_each_forgotten(FrameDigests::kPrefix, &Mender::replace);
     for_each_forgotten(RecordedSequence::kPrefix, &Mender::replace);
     for (const auto& reel : parse_records<pb::ReelRecord>(entries_, RecordedSequence::kReelPrefix))
       needed_scenes_.insert(HeldScene::kPrefix + reel.needs().scene());
@@ -75,8 +76,11 @@ class Mender {
     for (const pb::RecordCopy* copy : copies) {
       pb::RecordCopy stamped;
       stamped.set_serial(Stamps::serial_of(copy->key(), entries_));
-      if (!History::has(history_, copy->serial()) &&
-          gathering_.copies.at(subject_of(*copy)).is_later(*copy, stamped))
+      // A change that etcd has had may have been undone by one that was taken back, before a later
+      // copy showed how old that one is.
+      const bool may_be_lacking =
+          !History::has(history_, copy->serial()) || !History::has(history_, stamped.serial());
+      if (may_be_lacking && gathering_.copies.at(subject_of(*copy)).is_later(*copy, stamped))
         (this->*take)(*copy);
     }
   }
