@@ -206,6 +206,7 @@ the commits that it cites.
 | [many-readers](many-readers.md) | How do many machines read one source, and a second push skip most of it? | Every step needs only a summary of each file, and the farm caches those by the file's stamp. | 16 readers push 100 GB in 125 s, of which the second copy takes 79. |
 | [material-definitions](material-definitions.md) | How do USD's surface shaders keep their definitions? | The translator does the arithmetic, and the material gains only what it could not say. | Under 1% more instructions in a render |
 | [materialx-files](materialx-files.md) | Who says what a .mtlx file means? | MaterialX's own library, through one reader of ports. | - |
+| [memos-of-what-was-read](memos-of-what-was-read.md) | How does a push equal a fresh bake, even after an edit during an earlier push? | A reading notes each answer that it used, one look at a file serves its key and its check, and doubt leaves no memo. | 10 of 10 testers' scripts hold |
 | [meshes-larger-than-memory](meshes-larger-than-memory.md) | How is one huge mesh read? | Its arrays spill to disk, and are read back in runs. | 9.7 M shuffled triangles in 28 MB |
 | [networks](networks.md) | How does a MaterialX network run at each hit? | As a straight list of steps on single numbers, for eight hits at once. | 1,240 cases agree with MaterialX's GLSL |
 | [one-way-to-lay-a-shot](one-way-to-lay-a-shot.md) | How does a shot mean the same through every door? | One class lays it over the scene, and lights have lasting ids. | - |
@@ -227,7 +228,7 @@ the commits that it cites.
 | [unread-controls](unread-controls.md) | Which of other renderers' controls are refused? | All that nothing has read, unless they are known to be harmless. | - |
 | [unread-inputs-and-schemas](unread-inputs-and-schemas.md) | How are a shader's unread inputs and a prim's unknown schemas found? | A network records what its readers ask for, and a test has a verdict on each of USD's schemas. | 1,877 of 2,357 public files render with no `--allow`, against 1,845 |
 | [up-axis](up-axis.md) | How do a shot's defaults follow a Z-up stage? | They are settled as the shot is laid, by an axis that the scene stores or implies. | - |
-| [usd-memos](usd-memos.md) | How does a push of a USD stage cost only what an edit changed? | It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. | The next frame of a stage of 1 GB is pushed in 1.6 s, and took 31 |
+| [usd-memos](usd-memos.md) † | How does a push of a USD stage cost only what an edit changed? | It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. | The next frame of a stage of 1 GB is pushed in 1.6 s, and took 31 |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [volumes](volumes.md) † | How is a grid cut among workers without changing a bit? | A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. | A cloud in 0.17 of Cycles' time |
 

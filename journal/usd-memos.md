@@ -6,6 +6,8 @@
 and the translator is run again for any that the plan needs.
 **Date:** 2027-01-10. **Status:** in use. `ferry bake`, `render` and `info` use no memo, so they remain the oracle.
 
+**Since then,** a key is [made from what the reading in fact found](memos-of-what-was-read.md), and that page has the present rules for files, searches and tiles.
+
 Paths on this page are under `src/import/usd/`.
 
 ## The problem
@@ -156,4 +158,3 @@ None of these was built.
 - **Several readers each translate every changed unit,** and each spools all of it. They could translate shares, and take each other's memos.
 - Instances, glowing meshes and meshes with tables of primvars are still in the plan's root. A unit with more than 4 MB of those is read at every push.
 - A payload that has one fickle unit within it has no memo itself, and an assistant that reads it does not look for the memos of its other units.
-- With `--variant`, the set that a payload offers is a finding of whichever unit loaded that payload. If an edit takes that unit's need away, a push may wrongly say that the stage has no such set.

@@ -42,6 +42,7 @@ constexpr const char* kEnvironment = R"(
 | `FERRY_WHEELS` | The folder of the optional USD, denoiser and OpenColorIO libraries (default: `wheels`, beside the program) |
 | `FERRY_USD_PYTHON` | The path of a [studio's own Python](hosts.md#your-own-usd), whose USD and plug-ins then read stages |
 | `FERRY_USD_MAY_FORK` | If 1, several processes may share a stage under that USD's resolver or file formats |
+| `FERRY_CHECK_MEMOS` | If 1, a push that [skips units of a stage](importing.md#edits-to-a-usd-stage) is compared with a fresh bake |
 | `FERRY`, `FERRY_VIEW_OPTIONS` | For [the Hydra delegate](hosts.md#the-hydra-delegate): the path of `ferry`, and the options of `ferry view` |
 | `OCIO` | The config for the `--ocio-` options, when there is no `--ocio` |
 | `PXR_AR_DEFAULT_SEARCH_PATH` | Where USD looks for assets |

@@ -389,6 +389,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Points that only value clips give are not blurred](points-only-in-clips-are-sharp.md)
 - [A link that moved during one push spoiled all later pushes](poisoned-stamp.md)
 - [A USD mesh with a skeleton or a blend shape lost its normals](posed-meshes-lose-normals.md)
+- [A prim that was relocated out of a payload was missing](prim-lacks-its-opinions-in-another-payload.md)
 - [A print that was made with `--camera` or `--variant` rendered the default ones](print-forgets-its-camera.md)
 - [An unedited print froze the stage's `objects` and `materials`](print-freezes-objects.md)
 - [A shot with a camera of its own was blurred by the motion of the scene's](printed-shot-follows-camera-motion.md)
@@ -396,10 +397,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Two builds whose rays or messages differed could share a farm](probe-blind-to-records.md)
 - [Samples and ray depths on a render product were dropped](products-effort-is-dropped.md)
 - [A point instancer that is a proxy dropped the parts that are for rendering](proxy-instancer-drops-its-render-parts.md)
+- [A publish during one push gave every later push the old version](publish-during-a-push-poisons-later-pushes.md)
 - [A push said "Read 9 of 8"](push-counts-files-twice.md)
 - [Damage in the store that only a client has seen is not mended](push-does-not-mend-what-verify-found.md)
 - [A push left out a far PLY file of doubles](push-drops-ply-of-doubles.md)
+- [A push forgot what had been said as a payload was loaded](push-forgets-what-a-payload-said.md)
 - [The push that should mend the store left most lost blobs lost](push-leaves-lost-objects.md)
+- [A push missed a value clip that was written or edited](push-misses-a-clip.md)
+- [A push missed a nearer layer that an expression named](push-misses-a-layer-that-an-expression-names.md)
 - [A file that was saved during a push gave a scene of neither version](push-mixes-two-versions.md)
 - [A push mixed two versions of a USD payload](push-mixes-versions.md)
 - [The Python client reset the rest of the fog](python-fog-not-merged.md)
@@ -421,6 +426,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Rough solid glass shows twice a light that it does not shade](rough-glass-shows-unshaded-light-twice.md)
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md)
+- [A scene's id depended on the number of cores, and on which units had memos](scene-depends-on-who-read-what.md)
 - [A metallic UsdPreviewSurface with an opacity below one became an opaque white mirror](see-through-metal-turns-opaque.md)
 - [Sequences and OpenCue jobs mixed two versions after a publish that left the times of files alone](sequence-misses-a-publish.md)
 - [A sequence mixed two versions of an asset that was published meanwhile](sequence-mixes-a-resolvers-versions.md)
@@ -513,6 +519,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A USD material was not the one that its file means](usd-material-not-the-files.md)
 - [The last column of a USD matrix was dropped](usd-matrix-loses-its-w.md)
 - [Several more inputs of a USD stage were changed with no warning](usd-more-silent-changes.md)
+- [One artist's setting of USD changed another's push](usd-setting-reaches-anothers-push.md)
 - [A stage's first camera, or its render settings, were passed over in silence](usd-settings-passed-over.md)
 - [Several small things in a source were changed with no warning](usd-silent-approximations.md)
 - [A USD spot light made no highlight on car paint, glass, water or chrome](usd-spot-has-no-reflection.md)
@@ -864,6 +871,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md)
 - [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
 - [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
+- [A push failed when its temporary folder was full](push-fails-when-tmpdir-is-full.md)
 - [A push gave up while a worker could still reach the store](push-gives-up-while-a-worker-could-store.md)
 - [A push can be refused for one nearly full disk](push-is-dealt-to-a-nearly-full-disk.md)
 - [One cut-off worker had a sound one quarantined too, and a job paused](quarantine-counts-drained-workers.md)

@@ -8,7 +8,7 @@
 
 **Cause.** USD opens its layers by itself, in each process at its own time, and nothing stamped them. pbrt's text files had no stamp either.
 
-**Fix.** After reading, each process requires that no layer, package or MaterialX file, nor any link on the way to one, has changed since the translator began (`composition/changes.py`). A stamp that is taken after the first reading would miss a save just between the two, so this goes by the time of the last status change. If a file server's clock is wrong, a save within that error may be missed, or one just before the start be refused. `InputStream` stamps any file that comes with no stamp.
+**Fix.** After reading, each process requires that no layer, package or MaterialX file, nor any link on the way to one, has changed since the translator began (`composition/stamps.py`). A stamp that is taken after the first reading would miss a save just between the two, so this goes by the time of the last status change. If a file server's clock is wrong, a save within that error may be missed, or one just before the start be refused. `InputStream` stamps any file that comes with no stamp.
 
 **Test.** `usd_identity.ChangingFiles`, and `ChangedFile.AStreamWithNoStampStillSeesASave`.
 

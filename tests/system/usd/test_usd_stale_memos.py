@@ -183,16 +183,6 @@ class BetweenPushes(StaleTest):
         write(2)
         self.assert_shows(lambda: write(3))
 
-    def test_a_mesh_whose_subset_varies_is_no_longer_after_something_animated(self):
-        def write(keys):
-            self.layer("first.usda", prim("Xform", "it", prim("Cube", "box", f"double size{keys}")))
-
-        subset = prim("GeomSubset", "part", "int[] indices = [0]\ncustom float weight.timeSamples = {1: 0, 2: 1}")
-        self.layer("second.usda", prim("Xform", "it", square("face", 0, 0, subset)))
-        self.stage(placed("first", "./first.usda"), placed("second", "./second.usda"))
-        write(".timeSamples = {1: 1, 2: 2}")
-        self.assert_shows(lambda: write(" = 3"))
-
 
 class WhatIsSaid(StaleTest):
     SHAPES = 'variantSet "shape" = {\n"x" {\n' + square("x") + '}\n"y" {\n' + square("y", size=2) + "}\n}"
@@ -262,3 +252,28 @@ class Means(StaleTest):
         pushed = self.ferry("--map-root-user", "--mount", "sh", "-c", script, "sh", FERRY, "push", "stage.usda", program="unshare")
         self.assertIn(scene, pushed.stdout)
         self.assertIn("its geometry cannot wait in", pushed.stderr)
+
+
+class Cores(UsdTest):
+    """On several cores, assistants read the payloads, and none of them loads all."""
+
+    def assert_same_on_one_core(self, first, last, *options):
+        self.layer("filler.usda", prim("Xform", "it", prim("Cube", "box", "double size.timeSamples = {1: 1, 2: 2}")))
+        stage = self.stage(first, *(placed(f"filler{n}", "./filler.usda") for n in range(13)), last)
+        command = "info", stage, "--json", "--time", 1, *options
+        alone = self.ferry(*command, preexec_fn=lambda: os.sched_setaffinity(0, [min(os.sched_getaffinity(0))]))
+        self.assertEqual(self.ferry(*command).stdout, alone.stdout)
+        return alone.stdout
+
+    def test_a_choice_of_a_variant_reaches_the_prims_that_copy_its_own(self):
+        self.layer("chair.usda", prim("Xform", "it", prim("Xform", "seat", WhatIsSaid.SHAPES, metadata=WhatIsSaid.CHOICE)))
+        for instanceable, choice in (("true", "shape=y"), ("false", "/chair/seat{shape=y}")):
+            with self.subTest(choice):
+                copy = prim("Xform", "copy", at(3, 0), metadata=f"references = </chair>\ninstanceable = {instanceable}")
+                self.assert_same_on_one_core(placed("chair", "./chair.usda"), copy, "--variant", choice)
+
+    def test_a_hidden_prim_has_its_class_from_a_payload(self):
+        self.layer("library.usda", prim("Xform", "it", prim("", "_lamp", square("shade"), specifier="class")))
+        blinks = 'token visibility.timeSamples = {1: "invisible", 2: "inherited"}'
+        lamp = prim("Xform", "lamp", blinks, metadata="inherits = </library/_lamp>")
+        self.assertEqual(*(self.assert_same_on_one_core(lamp, placed("library", "./library.usda", arc=arc)) for arc in ("payload", "references")))

@@ -1,0 +1,15 @@
+# A prim that was relocated out of a payload was missing
+
+**Status:** fixed. **Kind:** wrong answer. **Reproductions:** `clients/prim_relocated_out_of_a_payload_is_missing`.
+
+**How it showed.** A cup was relocated from a room's payload into a hand. The picture lacked it, with exit 0 and no warning. A prim that inherited or specialized a class within a payload lacked the class's opinions in the same way.
+
+**Found by.** An independent tester of the clients. Trying each other kind of arc showed the classes.
+
+**Cause.** Payloads are loaded as the walk reaches them. USD gives a prim opinions from a payload that is not above it only if the payload is loaded when the prim is composed, and does not compose the prim again when it is.
+
+**Fix.** Before a prim is used, the payloads that it borrows from are loaded, and it is composed again if it would gain anything (`composition/borrowing.py`). Such a prim is a unit of its own, as a payload is.
+
+**Test.** `system.usd_borrowing`, each of whose five tests was seen to fail without the fix.
+
+**Cost.** Those payloads stay loaded. On a stage that has payloads, each prim's index is looked at twice more. A borrower within an instance has the whole stage composed again, once for each payload that it needs.
