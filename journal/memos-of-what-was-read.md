@@ -27,7 +27,8 @@ Testers found eight ways to a stale scene, of three kinds.
 | A file's content | Its size, inode and two times, from the process's first look | The file, or a link or folder on the real way to it, may have changed since the translator began |
 
 The last row needs a clock, since USD opens a layer before the translator knows its name. If the times show a change, the command fails. If they only fail to rule one out, the stamp is one that never comes again.
-That is so for a time in the future, for a time in whole seconds, and for a folder that was written to when its parent was too. After the first look, changes are found by comparing looks, with no clock.
+That is so for a time in the future, for a recent time in whole seconds, for the last minute on a file server, and for a folder that was written to when its parent was too. After the first look, changes are found by comparing looks, with no clock.
+One gap is left: a file server's clock is over a minute behind, and a layer is replaced between USD's opening it and that first look. None of this was tried on a real file server.
 
 The same record goes to Ferry as `file` records (`composition/changes.py`), by which a sequence keeps to one version.
 

@@ -9,7 +9,7 @@ import subprocess
 from harness import FERRY, WHEELS
 from local_farm import wait_until
 from test_usd_memos import MemoTest, textured
-from test_usd_units import MTLX, over, tint
+from test_usd_units import MTLX, TRANSLATOR, over, tint
 from usd_stages import UsdTest, at, bound, material, prim, square
 
 MOVES = 'double3 xformOp:translate\nuniform token[] xformOpOrder = ["xformOp:translate"]'
@@ -252,6 +252,26 @@ class Means(StaleTest):
         pushed = self.ferry("--map-root-user", "--mount", "sh", "-c", script, "sh", FERRY, "push", "stage.usda", program="unshare")
         self.assertIn(scene, pushed.stdout)
         self.assertIn("its geometry cannot wait in", pushed.stderr)
+
+
+class FileServers(UsdTest):
+    STAMPER = """
+import os, sys, unittest.mock
+sys.path.insert(0, sys.argv[1])
+from composition import stamps
+device = os.stat(sys.argv[2]).st_dev
+mounts = f"36 25 {os.major(device)}:{os.minor(device)} / /show rw,relatime shared:1 - {sys.argv[3]} filer:/show rw"
+stamps.BEGAN = os.stat(sys.argv[2]).st_ctime_ns + int(sys.argv[4]) * 10**9
+stamps.watch_way_to(os.path.dirname(sys.argv[2]))
+with unittest.mock.patch("pathlib.Path.read_text", return_value=mounts):
+    print(stamps.stamp_of(sys.argv[2])[3] > 0)
+"""
+
+    def test_a_file_gets_no_memo_while_another_clock_may_hide_a_change(self):
+        file = self.stage()
+        for kind, age, is_trusted in (("ext4", 5, True), ("nfs4", 5, False), ("nfs4", 61, True), ("nfs4", -3600, False)):
+            said = subprocess.check_output([self.python, "-B", "-c", self.STAMPER, TRANSLATOR, file, kind, str(age)], text=True)
+            self.assertEqual(said, f"{is_trusted}\n", (kind, age))
 
 
 class Cores(UsdTest):

@@ -16,6 +16,7 @@ from studio.plugins import has_resolver
 
 FRAME_NUMBER = re.compile(r"(#+)(?:\.(#+))?(?=[^/]*$)")
 _found: dict[tuple[str, tuple[str, ...]], list[Search]] = {}  # A crowd's prims name the same clips.
+_note_missing_once = functools.cache(note_missing)
 
 
 @dataclasses.dataclass
@@ -85,19 +86,23 @@ def missing_clip(prim: Usd.Prim, time: float) -> str | None:
             offset = next(offset for spec, offset in specs_with_clips(prim) if spec == one.anchor)
             start, _, stride = one.range
             place = min(max(round((offset.GetInverse() * time - start) / stride, 6), 0), len(clips) - 1)
+            # The shutter may reach their neighbours. A simulation may go on writing later ones while a sequence is read.
+            for near in clips[max(math.floor(place) - 1, 0) : math.ceil(place) + 2]:
+                _note_missing_once(near.name, near.user)
             if lost := [clips[step].name for step in (math.floor(place), math.ceil(place)) if not clips[step].found]:
                 return lost[0]
     return None
 
 
 def _searches_for(prim: Usd.Prim, one: _ClipSet, names: tuple[str, ...]) -> list[Search]:
-    """It also notes where USD looks for them in vain."""
+    """It also notes where USD looks for them in vain, but not for the absent files of a template."""
     assert one.anchor
     layer, stage = one.anchor.layer, prim.GetStage().GetPathResolverContext()
     if (key := (layer.realPath, names)) not in _found:
         _found[key] = [Search(name, layer.realPath, resolve_for_stage(layer, name, stage), True) for name in names]
-        for name in names:
-            note_missing(name, layer.realPath)
+        for search in _found[key]:
+            if search.found or not one.template or search.name in one.manifest:
+                note_missing(search.name, layer.realPath)
     return _found[key]
 
 

@@ -73,7 +73,8 @@ def loading_each_payload(stage: Stage) -> Iterator[Sdf.Path]:
                 if asset_in(prim) in assets:
                     continue
                 assets.add(asset_in(prim))
-            if prim := stage.peek_at(path):
+            stage.peek_at(path)
+            if prim := stage.usd.GetPrimAtPath(path):
                 yield path
                 within = [inner.GetPath() for inner in distinct_prims(prim) if inner.HasPayload() and inner != prim]
                 pending += [(path, False), *((inner, True) for inner in Sdf.Path.RemoveDescendentPaths(within))]

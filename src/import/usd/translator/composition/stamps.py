@@ -7,6 +7,8 @@ readings and all looks agree. The way is the one that the kernel takes: each fol
 
 import functools
 import os
+import pathlib
+import re
 import stat
 import time
 from collections.abc import Iterable
@@ -20,6 +22,8 @@ from studio.plugins import can_be_stamped, is_file
 
 TICK = 10_000_000  # In nanoseconds. A file's times may be so far behind the clock.
 COARSE_TICK = 2_000_000_000  # The same, where they are kept to whole seconds.
+SKEW = 60_000_000_000  # The same, where a file server's clock sets them.
+SERVED = re.compile(r"^\S+ \S+ (\d+):(\d+) .* - (?:nfs|cifs|smb|ceph|lustre|gpfs|beegfs)", re.MULTILINE)  # In the table of mounts.
 BEGAN = time.time_ns() - TICK
 
 _watched_folders: set[str] = set()
@@ -99,7 +103,7 @@ def _sight_of_file(file: str) -> Sight:
         return _sight_by_name(file)
     status = os.fstat(descriptor)
     os.close(descriptor)
-    return Sight(status, _is_since_the_start(status), _may_be_since_the_start(status.st_ctime_ns))
+    return Sight(status, _is_since_the_start(status), _may_be_since_the_start(status))
 
 
 def _sight_by_name(file: str) -> Sight:
@@ -116,13 +120,13 @@ def _sight_of_step(step: str) -> Sight:
         status = os.lstat(step)
         if not stat.S_ISDIR(status.st_mode):
             target = os.readlink(step) if stat.S_ISLNK(status.st_mode) else ""
-            return Sight(status, _is_since_the_start(status), _may_be_since_the_start(status.st_ctime_ns), target)
+            return Sight(status, _is_since_the_start(status), _may_be_since_the_start(status), target)
         above = os.stat(os.path.dirname(step))
     except OSError:
         return Sight(None, is_in_doubt=True)
     # To rename a folder sets only one of its times, and writes to the folder above. A later write in it sets both.
     looks_renamed = status.st_ctime_ns != status.st_mtime_ns and above.st_mtime_ns >= status.st_ctime_ns - TICK
-    is_in_doubt = _may_be_since_the_start(status.st_ctime_ns) and _may_be_since_the_start(above.st_ctime_ns)
+    is_in_doubt = _may_be_since_the_start(status) and _may_be_since_the_start(above)
     return Sight(status, looks_renamed and _is_since_the_start(status), is_in_doubt)
 
 
@@ -146,5 +150,12 @@ def _is_since_the_start(status: os.stat_result) -> bool:
     return BEGAN <= status.st_ctime_ns <= time.time_ns()
 
 
-def _may_be_since_the_start(nanoseconds: int) -> bool:
-    return nanoseconds + (0 if nanoseconds % 10**9 else COARSE_TICK) >= BEGAN
+def _may_be_since_the_start(status: os.stat_result) -> bool:
+    slack = SKEW if _is_served(status.st_dev) else 0 if status.st_ctime_ns % 10**9 else COARSE_TICK
+    return status.st_ctime_ns + slack >= BEGAN
+
+
+@functools.cache
+def _is_served(device: int) -> bool:
+    mounts = pathlib.Path("/proc/self/mountinfo").read_text(errors="replace")
+    return (str(os.major(device)), str(os.minor(device))) in SERVED.findall(mounts)
