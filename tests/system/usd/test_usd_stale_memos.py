@@ -262,8 +262,8 @@ from composition import stamps
 device = os.stat(sys.argv[2]).st_dev
 mounts = f"36 25 {os.major(device)}:{os.minor(device)} / /show rw,relatime shared:1 - {sys.argv[3]} filer:/show rw"
 stamps.BEGAN = os.stat(sys.argv[2]).st_ctime_ns + int(sys.argv[4]) * 10**9
-stamps.watch_way_to(os.path.dirname(sys.argv[2]))
 with unittest.mock.patch("pathlib.Path.read_text", return_value=mounts):
+    stamps.watch_way_to(os.path.dirname(sys.argv[2]))
     print(stamps.stamp_of(sys.argv[2])[3] > 0)
 """
 
