@@ -407,7 +407,7 @@ void Leader::review_jobs() {
 // Only if etcd has gone back in time can a count have been shown that is not recorded.
 void Leader::review_arrears() {
   const bool is_late = context_.runtime.now() >= arrears_due_ - kTimeToRecordLoneArrears &&
-                       context_.farm.has_forgotten_scenes();
+                       context_.farm.has_gone_back();
   bool has_any = false;
   for (const auto& [number, job] : board_.open_jobs()) {
     if (!job->has_arrears()) continue;
