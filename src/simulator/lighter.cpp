@@ -120,7 +120,8 @@ void Lighter::hear(const Exchange& exchange) {
     if (response.status() == pb::ApiResponse::BAD_INPUT ||
         (is_not_found && exchange.request.has_watch()))
       throw Violation("{} was told: {}", plan_.key, response.message());
-    must_push_ = must_push_ || (is_not_found && exchange.request.has_submit());
+    if (exchange.request.has_submit() && (is_not_found || has_lost_any_of(scene_.blobs)))
+      must_push_ = true;
     return step_after(random_.spread(30ms, 1s));
   }
   if (exchange.request.has_upload()) {
@@ -152,38 +153,29 @@ void Lighter::consider(const pb::JobInfo& job) {
     if (!folder.files.contains(file->first))
       throw Violation("{} is done without {}", plan_.key, file->first);
   }
-  if (job.state() != pb::JobInfo::PAUSED || next_ < plan_.frames) return;
-  if (const std::optional<uint32_t> frame = frame_with_lost_blobs()) {
+  // The farm says what it waits for, and its user repeats the command.
+  if (const auto frame = job.reason().empty() ? std::nullopt : frame_with_lost_blobs()) {
+    next_ = *frame;
     pose_.reset();
-    hold_pose_of(*frame);
-  } else {
-    send_lost_images();
   }
 }
 
-// The farm asks for a shot to be submitted again if it has lost every copy of the shot's image.
-// This makes only the uploads, which a real client makes as it repeats its submit.
-void Lighter::send_lost_images() {
-  images_ = {};
-  for (const pb::FrameRun& run : seen_.sequence().strip()) {
-    if (run.job() != 0) plan_.shot(run.first(), images_);
-  }
-  for (const auto& [id, image] : images_.all()) {
-    if (!farm_.is_recoverable(Ledger::blob(id)))
-      *wanted_.emplace_back().mutable_blob() = blob_ref(id, image.size());
-  }
-}
-
-// It pushes again only what the farm cannot repair by itself.
+// It sends again only what the farm cannot repair by itself.
 std::optional<uint32_t> Lighter::frame_with_lost_blobs() const {
   for (const pb::FrameRun& run : seen_.sequence().strip()) {
     if (run.job() == 0) continue;
-    const ToyScene scene = bake_pose(plan_.pose(run.first()));
-    for (const auto& entry : scene.blobs.all()) {
-      if (!farm_.is_recoverable(Ledger::blob(entry.first))) return run.first();
-    }
+    BlobShelf images;
+    plan_.shot(run.first(), images);
+    if (has_lost_any_of(bake_pose(plan_.pose(run.first())).blobs) || has_lost_any_of(images))
+      return run.first();
   }
   return std::nullopt;
+}
+
+bool Lighter::has_lost_any_of(const BlobShelf& blobs) const {
+  return std::ranges::any_of(blobs.all(), [&](const auto& entry) {
+    return !farm_.is_recoverable(Ledger::blob(entry.first));
+  });
 }
 
 }  // namespace ferry::simulator

@@ -70,6 +70,10 @@ void Sequence::describe_state(pb::JobInfo& info) const {
       info.set_stalled(job.stalled());
       return say(job.state(), of_it(job.reason()));
     }
+    // A job that is done stays so, even if it has lost tiles that it cannot trace again.
+    if (const Job* done = job_of(frame); job.state() == pb::JobInfo::DONE &&
+                                         done->needs_tracing() && done->host().is_missing_blobs())
+      return say(pb::JobInfo::PAUSED, of_it(done->obstacle()));
     is_running = is_running || job.state() == pb::JobInfo::RUNNING || frame.step >= Step::kWrite;
     std::string why = frame.trouble.empty() ? job.reason() : frame.trouble;
     if (job.paused_by_request()) why = kNoPlace;
