@@ -77,8 +77,8 @@ void BlobReader::locate(const pb::LocateBlob& blob, const Reply& reply, const Wi
 }
 
 std::vector<Address> BlobReader::silent_last(std::vector<Address> sources) const {
-  std::ranges::stable_partition(sources,
-                                [this](const Address& one) { return !context_.is_silent(one); });
+  std::stable_partition(sources.begin(), sources.end(),
+                        [this](const Address& one) { return !context_.is_silent(one); });
   return sources;
 }
 
