@@ -35,4 +35,4 @@ They have no digests, and to take their keys on trust would have kept the bug.
 
 ## Wrong guesses
 
-- The command used to cancel its sequences after any error. Once a repeat could be refused at a later frame, that would have let a mistaken repeat cancel an acknowledged sequence. It now cancels only if some sequence still lacks frames.
+- The command used to cancel its sequences after any error. Once a repeat could be refused at a later frame, that would have let a mistaken repeat cancel an acknowledged sequence. The first mend spared them only if no pass lacked frames, and a tester's repeat with a further pass cancelled them all the same. Each sequence is now judged by itself.

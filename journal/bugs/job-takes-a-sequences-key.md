@@ -13,3 +13,5 @@
 **Test.** `system.sequence_keys.Repeats.test_a_job_and_a_sequence_never_share_a_key`, which fails without the fix.
 
 **Cost.** None.
+
+**Attempts to break it.** An independent tester gave a refinement a sequence's key, a sequence a refinement's key, and a refinement's key other samples. All three were refused, and a true repeat gave the same number.

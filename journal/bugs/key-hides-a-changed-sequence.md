@@ -14,3 +14,8 @@ A killed submit went on by its key after the stage had been renamed into place, 
 **Test.** `system.sequence_keys.Repeats`, whose tests fail without the fix.
 
 **Cost.** A repeat reads, and for an animated source pushes, the frames that the farm has. A frame takes 8 bytes more of etcd.
+
+**Attempts to break it.** An independent tester raced three clients on one key three times, once across an election, resumed a USD stage with two passes after two kills and two elections (20 exact files), and had edits refused after a rewind of etcd. Two things were found.
+
+- A refused repeat that had gained a pass cancelled the acknowledged sequences of the other passes. That is fixed, and `system.usd_passes.OnAFarm.test_a_refused_repeat_that_has_gained_a_pass_cancels_only_that_one` shows it.
+- The client of 0.3.0 sends only the first frame again, so the farm can compare no other. The changelog says that clients must be upgraded.

@@ -85,12 +85,9 @@ void SequenceSender::check_later_passes(FarmClient& farm, const Source& source) 
 // If a frame cannot be sent, all the sequences are cancelled. The files that they have written
 // stay. But sequences that an earlier command had acknowledged owe nothing to a repeat that fails.
 void SequenceSender::cancel_all(FarmClient& farm) const {
-  const auto lacks_frames = [&](const Sequence& one) {
-    return one.sent() > 0 && one.sent() < frames_.size();
-  };
-  if (order_.may_be_a_retry() && std::ranges::none_of(sequences_, lacks_frames)) return;
   for (const Sequence& one : sequences_) {
-    if (one.sent() == 0 || one.info.state() >= pb::JobInfo::DONE) continue;
+    if (one.sent() == 0 || one.was_acknowledged_before || one.info.state() >= pb::JobInfo::DONE)
+      continue;
     pb::ApiRequest request;
     request.mutable_cancel()->set_job(one.info.job());
     if (farm.ask_once(request).has_job())
@@ -165,6 +162,9 @@ void SequenceSender::send_some(FarmClient& farm, const Source& source, size_t pa
   const uint32_t end = own.next + order.shots_size();
   own.info = submit_job(farm, std::move(request), *first.images);
   own.next = min(end, own.sent());
+  // The answer to the only frame of a sequence does not say which command sent that.
+  if (own.sent() == frames_.size() && (end < own.sent() || (is_new && order_.may_be_a_retry())))
+    own.was_acknowledged_before = true;
   if (is_new && own.sent() > 1) {
     print_note("Sequence {} has {} frames already. They are read again, and must be the same.\n",
                own.info.job(), own.sent());

@@ -59,6 +59,7 @@ class SequenceSender {
     pb::SequenceOrder terms;
     pb::JobInfo info;
     uint32_t next = 0;  // The place of the first frame that this command has yet to send.
+    bool was_acknowledged_before = false;  // To another command with this key.
   };
 
   size_t furthest_behind() const;

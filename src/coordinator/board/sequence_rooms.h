@@ -35,7 +35,7 @@ class SequenceRooms {
   // The jobs of its frames, from before they are recorded until they are forgotten.
   const std::set<uint32_t>& jobs_of(uint32_t sequence) const {
     const auto jobs = jobs_.find(sequence);
-    return jobs == jobs_.end() ? no_jobs_ : jobs->second;
+    return jobs == jobs_.end() ? kNoJobs : jobs->second;
   }
   void add_job(uint32_t sequence, uint32_t job) { jobs_[sequence].insert(job); }
   void remove_job(uint32_t sequence, uint32_t job) {
@@ -48,7 +48,7 @@ class SequenceRooms {
 
   std::map<uint32_t, Room> rooms_;
   std::map<uint32_t, std::set<uint32_t>> jobs_;
-  const std::set<uint32_t> no_jobs_;
+  inline static const std::set<uint32_t> kNoJobs;
 };
 
 }  // namespace ferry

@@ -33,8 +33,8 @@ void SequenceBoard::check_denoising(const pb::SequenceOrder& order,
     throw BadInput("--denoise: neither the leader nor any worker has the denoiser");
   if (size.bytes_to_finish() <= kMostBytesToFinish || membership_.known().empty()) return;
   throw BadInput(
-      "--denoise: no worker has the denoiser and the memory for it, and a frame would take {} of "
-      "the leader's, which has {} for that; give the workers more memory, or use -o",
+      "--denoise: no worker has the denoiser and the memory for it, and the leader denoises no "
+      "frame of {}, since its limit is {}; give the workers more memory, or use -o",
       format_size(size.bytes_to_finish()), format_size(kMostBytesToFinish));
 }
 

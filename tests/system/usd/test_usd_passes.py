@@ -283,6 +283,20 @@ class OnAFarm(SequenceTest, PassTest):
         client.communicate()
         self.ferry("wait", self.job_numbers()[1])
 
+    def test_a_refused_repeat_that_has_gained_a_pass_cancels_only_that_one(self):
+        self.start_writing_farm(2)
+        self.outputs.rmdir()
+        self.ferry("push", self.write_walk(), "--name", "held", "--time", 1, *options_for(*LAYERS))
+
+        def submit(last, *passes, **expected):
+            shot = self.shot_file("keys.json", camera={"exposure": {"keys": {"1": 0, "2": 0, "3": last}}})
+            where = ("--frames", "1-3", "--write", "<pass>.#.exr", "--request-key", "k", "--detach")
+            return self.ferry("submit", "held", *FILM, *shot, *options_for(*passes), *where, **expected)
+
+        numbers = list(map(int, submit(1, "fx", "set").stdout.split()))
+        self.assertIn("its frame 3 has another", submit(2, *LAYERS, expect=2).stderr)
+        self.assertEqual([job["job"] for job in self.status()["jobs"] if job["state"] != "cancelled"], numbers)
+
     def test_jobs_python_and_a_held_scene_give_the_images_of_render(self):
         self.start_writing_farm(2)
         stage, shot = self.write_walk(), self.shot_file("lighting.json", resolution=[32, 32], spp=2, lights={"*": {"exposure": 1}})
