@@ -116,8 +116,10 @@ std::optional<std::string> ImageAssembler::fetch(const pb::JobInfo& job, uint32_
     if (is_behind(tile) && !std::ranges::binary_search(lost, tile)) due.push_back(tile);
   }
 
-  const size_t batch = clamp<size_t>(divide_up(due.size(), kLanes), kLeastBatch,
-                                     shot_.aovs.deep ? kMostDeepBatch : kMaxTilesPerRequest);
+  const uint64_t tile_bytes = image_.channels.size() * sizeof(float) * kTileSide * kTileSide;
+  const size_t batch = min(clamp<size_t>(divide_up(due.size(), kLanes), kLeastBatch,
+                                         shot_.aovs.deep ? kMostDeepBatch : kMaxTilesPerRequest),
+                           max<size_t>(outputs_.most_bytes_asked / (kLanes * tile_bytes), 1));
   std::vector<std::string> refusals(divide_up(due.size(), batch));
   side_by_side(refusals.size(), kLanes, [&](size_t index) {
     const auto asked =

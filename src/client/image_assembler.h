@@ -23,6 +23,8 @@ class ImageAssembler {
     std::optional<ExrSettings> form;         // In place of the shot's.
     // The file takes tiles of any count, and so only one `fetch` may be made.
     bool is_preview = false;
+    // It asks for no more pixels at once than this, or than one tile for each of its connections.
+    uint64_t most_bytes_asked = UINT64_MAX;
   };
 
   // `job` is the answer about that one job. The image starts black, with no samples.
@@ -37,7 +39,7 @@ class ImageAssembler {
   // Throws Failure if that is another job.
   void check_is_its_job(const pb::JobInfo& job) const;
   // Makes `final_exr` appear. Every tile must be final, unless it is a preview.
-  void commit_exr() { exr_->commit(); }
+  void commit_exr(uint64_t room = UINT64_MAX) { exr_->commit(room); }
   // The same for `deep_exr`. It does nothing if there is no such file to write.
   void commit_deep_exr();
 

@@ -9,7 +9,10 @@
 #include "base/frame_pattern.h"
 #include "base/utf8.h"
 #include "protocol/denoise_plan.h"
+#include "protocol/terms.h"
+#include "render/film/film.h"
 #include "render/film/film_layout.h"
+#include "render/image/arriving_exr.h"
 #include "render/image/image_output.h"
 
 namespace ferry {
@@ -41,6 +44,30 @@ uint64_t bytes_to_finish(const Shot& shot, const std::optional<pb::Denoising>& d
   const uint64_t channels = FilmLayout(shot).channels().size() +
                             (denoising ? DenoisePlan::of(shot, *denoising).outputs().size() : 0);
   return shot.window().area() * (channels + kSpareChannels) * sizeof(float);
+}
+
+Image header_of_frame(const Shot& shot, const std::optional<pb::Denoising>& denoising) {
+  Image header = image_header(shot, {});
+  if (denoising) DenoisePlan::of(shot, *denoising).add_outputs(header);
+  return header;
+}
+
+void check_file_can_be_made(const Shot& shot, const pb::SequenceOrder& order) {
+  const std::optional<pb::Denoising> denoising = denoising_of(order);
+  if (!is_exr_name(order.write())) {
+    if (bytes_to_finish(shot, denoising) <= kMostBytesToFinish) return;
+    throw BadInput("{}: the farm makes no PNG of so many pixels and layers; write an EXR",
+                   order.write());
+  }
+  if (shot.exr.has_usual_form()) return;
+  const uint64_t bytes = ArrivingExr::least_bytes(header_of_frame(shot, denoising), kTileSide);
+  if (bytes <= kMostBytesToFinish) return;
+  throw BadInput(
+      "{}: to compress rows so wide, with so many layers, would take {} of the leader's memory, "
+      "which has {} for that; ask for {}",
+      order.write(), format_size(bytes), format_size(kMostBytesToFinish),
+      shot.exr.parts ? "fewer layers, or for the usual form"
+                     : "--exr-parts, or for the usual compression");
 }
 
 std::vector<int> check_sequence_order(const pb::SequenceOrder& order) {

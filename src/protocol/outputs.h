@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/units.h"
 #include "protocol/sequence.pb.h"
+#include "render/image/image.h"
 #include "runtime/runtime.h"
 #include "shading/shot/shot.h"
 
@@ -18,9 +19,13 @@ namespace ferry {
 inline constexpr const char* kNoOutputs =
     "this farm writes no files; its operator can name a folder or a bucket with --outputs";
 
-// A coordinator holds no more than this of one image, to make a PNG or to denoise it.
+// A coordinator holds no more than this of one image, to make a PNG or to compress an EXR.
 inline constexpr uint64_t kMostBytesToFinish = 512 * kMegabyte;
 uint64_t bytes_to_finish(const Shot& shot, const std::optional<pb::Denoising>& denoising);
+// The header of a frame's flat file, without the attributes of its scene.
+Image header_of_frame(const Shot& shot, const std::optional<pb::Denoising>& denoising);
+// Throws BadInput if a coordinator could not make the order's file of such a frame.
+void check_file_can_be_made(const Shot& shot, const pb::SequenceOrder& order);
 // Nothing unless the order asks for its frames to be denoised.
 std::optional<pb::Denoising> denoising_of(const pb::SequenceOrder& order);
 

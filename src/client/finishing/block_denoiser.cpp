@@ -9,7 +9,6 @@
 #include "base/system/installation.h"
 #include "base/system/resources.h"
 #include "client/finishing/denoiser.h"
-#include "protocol/denoise_blocks.h"
 #include "protocol/wire/endpoint.h"
 #include "protocol/wire/tile_pixels.h"
 #include "render/image/exr_tiles.h"
@@ -26,26 +25,19 @@ pb::Response denoise_block(pb::DenoiseInput& input) {
   const DenoiseBlocks blocks(shot, input.block());
   const uint32_t block = input.block().number();
   const TileGrid tiles = film_tiles(shot.window());
-  Image image = image_header(shot, {});
-  image.keep_only(blocks.plan().inputs(image));
-  image = image.blank(blocks.surroundings(block));
-  std::vector<uint32_t> missing = blocks.tiles_read_by(block);
-  for (const pb::TilePixels& pixels : input.pixels()) {
-    if (std::erase(missing, pixels.tile()) > 0)
-      decompress_exr_tile(bytes_of(pixels.data()), tiles.rect(pixels.tile()), image);
-  }
-  if (!missing.empty()) throw BadInput("the block lacks tile {}", missing.front());
-  input.mutable_pixels()->DeleteSubrange(0, input.pixels_size());
-  image.half_channels.clear();  // The client rounds the sum of the pieces.
-  Denoiser::installed().denoise_part(image, shot.window(), blocks.plan());
-
+  const auto fill = [&](Image& image) {
+    std::vector<uint32_t> missing = blocks.tiles_read_by(block);
+    for (const pb::TilePixels& pixels : input.pixels()) {
+      if (std::erase(missing, pixels.tile()) > 0)
+        decompress_exr_tile(bytes_of(pixels.data()), tiles.rect(pixels.tile()), image);
+    }
+    if (!missing.empty()) throw BadInput("the block lacks tile {}", missing.front());
+    input.mutable_pixels()->DeleteSubrange(0, input.pixels_size());
+  };
   pb::Response response;
-  for (const uint32_t tile : blocks.tiles_of(block)) {
-    Image piece = blocks.blank_piece(block, tile);
-    paste(image, piece);
-    blocks.fade(block, piece);
+  denoise_one_block(shot, blocks, block, fill, [&](uint32_t tile, const Image& piece) {
     *response.add_pixels() = tile_pixels({input.job(), tile, shot.samples}, piece);
-  }
+  });
   return response;
 }
 
@@ -69,6 +61,23 @@ pb::Response run_process(pb::DenoiseInput input) try {
 }
 
 }  // namespace
+
+void denoise_one_block(const Shot& shot, const DenoiseBlocks& blocks, uint32_t block,
+                       const std::function<void(Image&)>& fill,
+                       const std::function<void(uint32_t tile, const Image& piece)>& take) {
+  Image image = image_header(shot, {});
+  image.keep_only(blocks.plan().inputs(image));
+  image = image.blank(blocks.surroundings(block));
+  fill(image);
+  image.half_channels.clear();  // The client rounds the sum of the pieces.
+  Denoiser::installed().denoise_part(image, shot.window(), blocks.plan());
+  for (const uint32_t tile : blocks.tiles_of(block)) {
+    Image piece = blocks.blank_piece(block, tile);
+    paste(image, piece);
+    blocks.fade(block, piece);
+    take(tile, piece);
+  }
+}
 
 std::future<pb::Response> denoise_in_a_process(pb::DenoiseInput input) {
   return std::async(std::launch::async, run_process, std::move(input));

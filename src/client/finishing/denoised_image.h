@@ -21,7 +21,7 @@ class DenoisedImage {
   void add_piece(uint32_t block, uint32_t tile, ByteView data) { add(block, tile, data); }
 
   // Once everything has been added, one of these has the result.
-  void commit_exr() { exr_->commit(); }
+  void commit_exr(uint64_t room = UINT64_MAX) { exr_->commit(room); }
   Image& image() { return image_; }
 
  private:

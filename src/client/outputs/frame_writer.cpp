@@ -4,13 +4,10 @@
 
 #include "base/system/detached_thread.h"
 #include "client/finishing/denoiser.h"
-#include "client/finishing/farm_denoiser.h"
 #include "client/jobs.h"
+#include "client/outputs/image_file.h"
 #include "client/outputs/output_file.h"
 #include "render/image/deep_image.h"
-#include "render/image/exr.h"
-#include "render/image/image_output.h"
-#include "render/image/png.h"
 #include "shading/shot/shot_json.h"
 
 namespace ferry {
@@ -18,17 +15,8 @@ namespace {
 
 constexpr size_t kMostWriterThreads = 128;
 constexpr Duration kWriterPatience = 10s;
-constexpr const char* kTooManyCalls = "they have yet to answer for many other frames";
-constexpr int kFetchTries = 3;
-
-void fetch_all_tiles(FarmClient& farm, pb::JobInfo job, ImageAssembler& assembler) {
-  for (int tries = 1;; ++tries, job = look_up_job(farm, job.job())) {
-    const std::optional<std::string> trouble = assembler.fetch(job, job.samples());
-    if (assembler.least_samples() == job.samples()) return;
-    if (tries == kFetchTries)
-      throw Failure("its image cannot be fetched: {}", trouble.value_or("it lacks samples"));
-  }
-}
+constexpr Duration kMountsPeriod = 2s;
+constexpr const char* kNoAnswer = "they have yet to answer for earlier frames";
 
 // Returns the deep file that goes beside the target's, if there is one.
 std::optional<Outputs::Target> deep_target_beside(const Outputs::Target& target) {
@@ -39,53 +27,6 @@ std::optional<Outputs::Target> deep_target_beside(const Outputs::Target& target)
                          .path = path,
                          .recipe = BlobId::of(bytes_of("deep " + target.recipe.hex())),
                          .abandoned = target.abandoned};
-}
-
-// The workers denoise the image if they can. `one_whole_image` bounds the process's memory.
-void make_image_file(FarmClient& farm, const pb::JobInfo& job, const Outputs::Target& target,
-                     const std::filesystem::path& draft, const std::filesystem::path& deep_draft,
-                     std::mutex& one_whole_image) {
-  const bool is_exr = is_exr_name(target.path);
-  const Shot shot = parse_recorded_shot(job.bare_shot(), "its shot");
-  std::optional<FarmDenoiser> workers;
-  if (target.denoising) workers.emplace(farm);
-  if (workers && !workers->has_workers()) workers.reset();
-  const bool denoises_here = target.denoising && !workers;
-  if (denoises_here && bytes_to_finish(shot, target.denoising) > kMostBytesToFinish)
-    throw Failure("no worker that is up can denoise it, and it is too large for the leader");
-  const bool streams = is_exr && !denoises_here;
-  std::unique_lock lock(one_whole_image, std::defer_lock);
-  if (!streams) lock.lock();
-
-  ImageAssembler::Outputs outputs{.final_exr = streams && !workers ? draft.string() : "",
-                                  .deep_exr = deep_draft,
-                                  .keeps_image = !streams && !workers};
-  outputs.attributes[kHallmarkAttribute] = Hallmark::blank(target);
-  ImageAssembler assembler(farm, job, outputs);
-  const auto fetch_plain = [&] {
-    fetch_all_tiles(farm, job, assembler);
-    if (deep_draft.empty()) return;
-    // A band of a deep image is as large as a small image.
-    const std::unique_lock band = streams ? std::unique_lock(one_whole_image) : decltype(lock)();
-    assembler.commit_deep_exr();
-  };
-  Image* image = &assembler.image();
-  if (workers) {
-    DenoisedImage& denoised = workers->prepare(assembler, *target.denoising, draft, streams);
-    if (const std::optional<std::string> trouble = workers->fetch(job, fetch_plain))
-      throw Failure("the workers could not denoise it: {}", *trouble);
-    if (streams) return denoised.commit_exr();
-    image = &denoised.image();
-  } else {
-    fetch_plain();
-    if (streams) return assembler.commit_exr();
-  }
-  if (denoises_here) {
-    Denoiser::installed().denoise(*image, kMostBytesToFinish,
-                                  DenoisePlan::of(shot, *target.denoising));
-  }
-  if (is_exr) return write_exr(*image, draft);
-  write_file_atomically(draft, encode_png(*image, tone_mapped(*image)));
 }
 
 }  // namespace
@@ -107,26 +48,55 @@ pb::ApiResponse FrameWriter::ask(const pb::ApiRequest& request) const {
   return coming.get();
 }
 
-void FrameWriter::start(std::function<Answer()> work, Done done, Answer if_busy) {
+void FrameWriter::start(const std::string& location, Work work, Done done, Answer if_unanswered) {
   if (calls_.size() >= kMostWriterThreads)
-    return runtime_.after({}, std::bind_front(std::move(done), std::move(if_busy)));
-  calls_[++last_call_] = std::move(done);
-  start_detached_thread([this, call = last_call_, work = std::move(work)] {
+    return runtime_.after({}, std::bind_front(std::move(done), std::move(if_unanswered)));
+  OutputPlace& place = place_at(location);
+  const auto memory = std::make_shared<Memory>(memory_);
+  calls_.emplace(++last_call_, Call{place, std::move(done), std::move(if_unanswered), memory});
+  watch_mounts();
+  start_detached_thread([this, &place, memory, number = last_call_, work = std::move(work)] {
+    runtime_.post([this, number, mounts = place.mounts()] { calls_.at(number).mounts = mounts; });
     Answer answer;
     try {
-      answer = work();
+      answer = work(place, *memory);
     } catch (const ForbiddenFile& refusal) {
       answer = {.trouble = refusal.what(), .is_refused = true};
     } catch (const std::exception& caught) {
       answer.trouble = explain_caught(caught);
     }
-    runtime_.post([this, call, answer] { calls_.extract(call).mapped()(answer); });
+    runtime_.post([this, number, answer] {
+      if (const auto call = calls_.extract(number)) call.mapped().done(answer);
+    });
+  });
+}
+
+// A thread that is given up may still end its work. That is safe, as it is for a deposed leader's.
+void FrameWriter::watch_mounts() {
+  if (is_watching_ || calls_.empty()) return;
+  is_watching_ = true;
+  runtime_.after(kMountsPeriod, [this, last_old = last_call_] {
+    std::map<OutputPlace*, std::set<std::string>> now;
+    std::vector<Call> lost;
+    for (auto next = calls_.begin(); next != calls_.end() && next->first <= last_old;) {
+      const auto entry = next++;
+      Call& call = entry->second;
+      if (!now.contains(&call.place)) now[&call.place] = call.place.mounts();
+      if (call.mounts && !std::ranges::includes(now[&call.place], *call.mounts))
+        lost.push_back(std::move(calls_.extract(entry).mapped()));
+    }
+    for (const Call& call : lost) {
+      call.memory->give_back();
+      call.done(call.if_unanswered);
+    }
+    is_watching_ = false;
+    watch_mounts();
   });
 }
 
 void FrameWriter::inspect(Target first, pb::SequenceOrder order, Duration time, Done done) {
   const auto end = std::chrono::steady_clock::now() + time;
-  const auto work = [&place = place_at(first.writer.location), first, order, end] {
+  const auto work = [first, order, end](OutputPlace& place, Memory&) {
     try {
       const OutputPaths paths(order.write());
       const std::vector<int> frames = check_sequence_order(order);
@@ -145,13 +115,13 @@ void FrameWriter::inspect(Target first, pb::SequenceOrder order, Duration time, 
     }
     return Answer{};
   };
-  start(work, std::move(done), {});
+  start(first.writer.location, work, std::move(done), {});
 }
 
 // The deep file is looked at even if the flat one is due, so that a forbidden one is found before
 // the frame is traced.
 void FrameWriter::look_for(Target target, Done done) {
-  const auto work = [&place = place_at(target.writer.location), target] {
+  const auto work = [target](OutputPlace& place, Memory&) {
     using State = OutputFile::State;
     const State flat = OutputFile(place, target).look();
     if (flat == State::kLater) return Answer{true};
@@ -159,11 +129,11 @@ void FrameWriter::look_for(Target target, Done done) {
     const bool lacks_deep = deep && OutputFile(place, *deep).look() == State::kDue;
     return Answer{flat == State::kUnchanged && !lacks_deep};
   };
-  start(work, std::move(done), {.trouble = kTooManyCalls});
+  start(target.writer.location, work, std::move(done), {.trouble = kNoAnswer});
 }
 
 void FrameWriter::write(uint32_t job, Target target, Done done) {
-  const auto work = [this, &place = place_at(target.writer.location), job, target] {
+  const auto work = [this, job, target](OutputPlace& place, Memory& memory) {
     FarmClient farm(
         {.patience = kWriterPatience, .in_process = std::bind_front(&FrameWriter::ask, this)});
     const pb::JobInfo info = look_up_job(farm, job);
@@ -171,7 +141,7 @@ void FrameWriter::write(uint32_t job, Target target, Done done) {
     // The deep file appears first, so whoever waits for the flat one then finds both.
     const auto make = [&](const std::filesystem::path& draft) {
       const auto make_both = [&](const std::filesystem::path& deep_draft) {
-        make_image_file(farm, info, target, draft, deep_draft, one_whole_image_);
+        make_image_file(farm, info, target, draft, deep_draft, memory);
       };
       if (const std::optional<Target> deep = deep_target_beside(target))
         return OutputFile(place, *deep).write(make_both, confirm);
@@ -180,7 +150,7 @@ void FrameWriter::write(uint32_t job, Target target, Done done) {
     OutputFile(place, target).write(make, confirm);
     return Answer{true};
   };
-  start(work, std::move(done), {.trouble = kTooManyCalls});
+  start(target.writer.location, work, std::move(done), {.trouble = kNoAnswer});
 }
 
 }  // namespace ferry

@@ -1,7 +1,10 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <mutex>
+
 #include "client/farm_client.h"
+#include "client/outputs/mounts.h"
 #include "client/outputs/output_place.h"
 #include "client/outputs/share_entries.h"
 #include "protocol/outputs.h"
@@ -42,6 +45,11 @@ void read_entry(const File& folder, const fs::path& name,
 class OutputFolder final : public OutputPlace {
  public:
   explicit OutputFolder(fs::path root) : root_(std::move(root)) {}
+
+  std::set<std::string> mounts() override {
+    const std::lock_guard lock(mutex_);
+    return mounts_around(std::array{root_, real_root_});
+  }
 
   void inspect(const std::string& path) override {
     if (const std::optional<File> folder = folder_of(path, false))
@@ -102,6 +110,7 @@ class OutputFolder final : public OutputPlace {
   std::optional<File> folder_of(const fs::path& path, bool creates) const {
     File folder(root_, ::open(root_.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
     if (folder.descriptor() < 0) fail_on_entry(root_, "open");
+    note_real_root(folder);
     for (const fs::path& part : path.parent_path()) {
       FERRY_ASSERT(part != ".." && part.is_relative());
       const bool is_new = !has_entry(folder, part, S_IFDIR);
@@ -112,6 +121,14 @@ class OutputFolder final : public OutputPlace {
       folder = std::move(inner);
     }
     return folder;
+  }
+
+  // The root's own path may have links.
+  void note_real_root(const File& root) const {
+    std::error_code error;
+    fs::path real = fs::read_symlink(pinned_path(root), error);
+    const std::lock_guard lock(mutex_);
+    if (!error) real_root_ = std::move(real);
   }
 
   void require_in_place(const File& folder, const fs::path& path) const {
@@ -129,6 +146,8 @@ class OutputFolder final : public OutputPlace {
   }
 
   const fs::path root_;
+  mutable std::mutex mutex_;
+  mutable fs::path real_root_ = root_;
 };
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "base/error.h"
 #include "base/system/file.h"
@@ -46,6 +47,8 @@ class OutputPlace {
 
   virtual ~OutputPlace() = default;
 
+  // Names the mounts that a call may pass through. This one never blocks.
+  virtual std::set<std::string> mounts() { return {}; }
   // It changes nothing, and looks at no file's bytes.
   virtual void inspect(const std::string& path) = 0;
   // Calls `take` if there is such a file.

@@ -5,7 +5,6 @@
 #include "coordinator/jobs/job_requests.h"
 #include "protocol/outputs.h"
 #include "render/frame.h"
-#include "render/image/image_output.h"
 #include "render/shot_names.h"
 #include "render/shot_text.h"
 #include "shading/shot/shot_json.h"
@@ -56,11 +55,7 @@ Shot shot_at(const std::string& json, int frame, const pb::SequenceOrder& order,
   if (const std::optional<double> shutter = text.shutter_at(frame)) shot.exr.shutter = shutter;
   shot.exr.frame.reset();  // Its job is given that, so that the edits stay short.
   check_names(shot, index);
-  const uint64_t bytes = bytes_to_finish(shot, denoising_of(order));
-  if (!is_exr_name(order.write()) && bytes > kMostBytesToFinish) {
-    throw BadInput("{}: the farm makes no PNG of so many pixels and layers; write an EXR",
-                   order.write());
-  }
+  check_file_can_be_made(shot, order);
   return shot;
 }
 

@@ -6,6 +6,16 @@
 #include "render/image/exr.h"
 
 namespace ferry {
+namespace {
+
+uint64_t bytes_of_spool_and_band(const Image& header, uint32_t tile_side) {
+  constexpr uint64_t kBytesOfASpooledTile = 64;
+  const uint64_t rows = min(rows_in_a_band(header, tile_side), header.window.height());
+  return TileGrid(header.window, tile_side).count() * kBytesOfASpooledTile +
+         rows * header.window.width() * header.channels.size() * sizeof(float);
+}
+
+}  // namespace
 
 ArrivingExr::ArrivingExr(const std::filesystem::path& path, const Image& image, uint32_t tile_side,
                          bool may_lack_tiles)
@@ -19,11 +29,11 @@ ArrivingExr::ArrivingExr(const std::filesystem::path& path, const Image& image, 
 }
 
 uint64_t ArrivingExr::most_bytes(const Image& header, uint32_t tile_side, int threads) {
-  constexpr uint64_t kBytesOfASpooledTile = 64;
-  const uint64_t rows = min(rows_in_a_band(header, tile_side), header.window.height());
-  return TileGrid(header.window, tile_side).count() * kBytesOfASpooledTile +
-         rows * header.window.width() * header.channels.size() * sizeof(float) +
-         exr_writing_bytes(header, threads);
+  return bytes_of_spool_and_band(header, tile_side) + exr_writing_bytes(header, threads);
+}
+
+uint64_t ArrivingExr::least_bytes(const Image& header, uint32_t tile_side) {
+  return bytes_of_spool_and_band(header, tile_side) + least_exr_writing_bytes(header);
 }
 
 void ArrivingExr::add(uint32_t tile, ByteView data) {
@@ -31,19 +41,22 @@ void ArrivingExr::add(uint32_t tile, ByteView data) {
   spool_->put(tile, data);
 }
 
-void ArrivingExr::commit() {
+void ArrivingExr::commit(uint64_t room) {
   if (tiled_) return tiled_->commit();
-  write_exr_in_bands(header_, grid_.rect(0).height(), path_, [&](Image& band) {
+  const auto fill = [&](Image& band) {
     const auto tile_at = [&](uint32_t x, uint32_t y) {
       return grid_.tile_of({static_cast<uint16_t>(x), static_cast<uint16_t>(y)});
     };
     const PixelRect& rows = band.window;
     tbb::parallel_for(tile_at(rows.x0, rows.y0), tile_at(rows.x1 - 1, rows.y1 - 1) + 1,
                       [&](uint32_t tile) {
-                        if (const std::optional<Bytes> data = spool_->take(tile))
+                        if (const std::optional<Bytes> data = spool_->get(tile))
                           decompress_exr_tile(*data, grid_.rect(tile), band);
                       });
-  });
+  };
+  const uint32_t rows = grid_.rect(0).height();
+  write_exr_in_bands(header_, rows, path_, fill,
+                     room - min(room, bytes_of_spool_and_band(header_, rows)));
 }
 
 }  // namespace ferry

@@ -17,11 +17,13 @@ class ArrivingExr {
 
   // The memory that it takes for a file of scan lines.
   static uint64_t most_bytes(const Image& header, uint32_t tile_side, int threads);
+  // The least room within which `commit` can keep, for such a file.
+  static uint64_t least_bytes(const Image& header, uint32_t tile_side);
 
   // Once for each tile, from any thread.
   void add(uint32_t tile, ByteView data);
   // When this returns, the file has appeared whole, and has reached the disk.
-  void commit();
+  void commit(uint64_t room = UINT64_MAX);
 
  private:
   const std::filesystem::path path_;

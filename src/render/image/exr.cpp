@@ -1,8 +1,11 @@
 #include "render/image/exr.h"
 
+#include <IexBaseExc.h>
 #include <ImfChannelList.h>
 #include <ImfIO.h>
 #include <ImfInputFile.h>
+#include <ImfInputPart.h>
+#include <ImfMultiPartInputFile.h>
 #include <ImfMultiPartOutputFile.h>
 #include <ImfOutputFile.h>
 #include <ImfOutputPart.h>
@@ -12,6 +15,7 @@
 #include <ImfXdr.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
 
 #include "base/error.h"
@@ -89,18 +93,47 @@ int writing_threads(const ExrSettings& form, int threads) {
   return min(threads, static_cast<int>(kRowsAtOnce / rows_in_a_chunk(form)));
 }
 
+// With no threads, OpenEXR has one chunk of each part at a time.
+uint64_t least_bytes_of_part(const Image& image, const Imf::Header& part) {
+  uint64_t channels = 0;
+  for (auto channel = part.channels().begin(); channel != part.channels().end(); ++channel)
+    ++channels;
+  const uint64_t rows =
+      part.compression() == Imf::ZIPS_COMPRESSION ? 1 : rows_in_a_chunk(image.exr);
+  return (rows * 7 / 2 + kRowsAtOnce) * channels * sizeof(float) * image.window.width();
+}
+
+// Divides the file's parts, in their order, into groups that can each be compressed in that room.
+std::vector<std::vector<Imf::Header>> groups_of_parts(const Image& image, uint64_t room) {
+  std::vector<std::vector<Imf::Header>> groups;
+  uint64_t taken = 0;
+  for (const Imf::Header& part : exr_headers(image, image.exr)) {
+    const uint64_t bytes = least_bytes_of_part(image, part);
+    if (groups.empty() || taken + bytes > room) {
+      groups.emplace_back();
+      taken = 0;
+    }
+    groups.back().push_back(part);
+    taken += bytes;
+  }
+  return groups;
+}
+
 // A file of scan lines, which takes the rows of all its parts together.
 class ScanLines {
  public:
-  ScanLines(Imf::OStream& stream, const Image& header, const ExrSettings& form) {
+  // It has only `some_parts` of the image, unless that is empty.
+  ScanLines(Imf::OStream& stream, const Image& header, const ExrSettings& form,
+            int most_threads = INT_MAX, const std::vector<Imf::Header>& some_parts = {}) {
     start_exr_threads();
+    most_threads = min(most_threads, Imf::globalThreadCount());
     if (has_deep_channels(header)) {
-      deep_.emplace(stream, deep_exr_header(header),
-                    min(Imf::globalThreadCount(), kMostDeepThreads));
+      deep_.emplace(stream, deep_exr_header(header), min(most_threads, kMostDeepThreads));
       return;
     }
-    const std::vector<Imf::Header> headers = exr_headers(header, form);
-    const int threads = writing_threads(form, Imf::globalThreadCount());
+    const std::vector<Imf::Header> headers =
+        some_parts.empty() ? exr_headers(header, form) : some_parts;
+    const int threads = writing_threads(form, most_threads);
     if (form.parts) {
       parts_.emplace(stream, headers.data(), static_cast<int>(headers.size()), false, threads);
     } else {
@@ -160,16 +193,37 @@ class ScanLines {
   std::optional<Imf::DeepScanLineOutputFile> deep_;
 };
 
-void write_scan_lines(const Image& header, const std::filesystem::path& path,
-                      const std::function<void(ScanLines&)>& add_rows) {
+// `write` must have closed the file when it returns.
+void write_whole_or_not(const std::filesystem::path& path,
+                        const std::function<void(Imf::OStream&)>& write) {
   AtomicFile file(path);
   FileOutput stream(file.draft());
-  {
-    ScanLines lines(stream, header, header.exr);
-    add_rows(lines);
-  }
+  write(stream);
   stream.throw_any_error();
   file.commit();
+}
+
+// Each group is written to a file of its own, whose chunks are then copied as they are.
+void write_parts_by_groups(
+    const std::vector<std::vector<Imf::Header>>& groups, const std::filesystem::path& path,
+    const std::function<void(Imf::OStream&, const std::vector<Imf::Header>&)>& write_group) try {
+  std::vector<Imf::Header> all;
+  for (const auto& group : groups) all.insert(all.end(), group.begin(), group.end());
+  write_whole_or_not(path, [&](Imf::OStream& stream) {
+    Imf::MultiPartOutputFile whole(stream, all.data(), static_cast<int>(all.size()), false, 0);
+    int copied = 0;
+    for (const std::vector<Imf::Header>& group : groups) {
+      const Draft some(path);
+      write_whole_or_not(some.path(), [&](Imf::OStream& its) { write_group(its, group); });
+      Imf::MultiPartInputFile written(some.path().c_str(), 0);
+      for (int number = 0; number < written.parts(); ++number) {
+        Imf::InputPart part(written, number);
+        Imf::OutputPart(whole, copied++).copyPixels(part);
+      }
+    }
+  });
+} catch (const Iex::BaseExc& error) {
+  throw Failure("{}: {}", path.string(), error.what());
 }
 
 }  // namespace
@@ -199,13 +253,26 @@ Bytes encode_exr(const Image& image) {
 }
 
 void write_exr(const Image& image, const std::filesystem::path& path) {
-  write_scan_lines(image, path, [&](ScanLines& lines) { lines.add(image); });
+  write_whole_or_not(path,
+                     [&](Imf::OStream& stream) { ScanLines(stream, image, image.exr).add(image); });
+}
+
+uint64_t least_exr_writing_bytes(const Image& header) {
+  if (has_deep_channels(header)) return exr_writing_bytes(header, 0);
+  uint64_t most = 0;
+  for (const Imf::Header& part : exr_headers(header, header.exr))
+    most = max(most, least_bytes_of_part(header, part));
+  return most;
 }
 
 void write_exr_in_bands(const Image& header, uint32_t least_rows, const std::filesystem::path& path,
-                        const std::function<void(Image& band)>& fill) {
+                        const std::function<void(Image& band)>& fill, uint64_t room) {
   const uint32_t height = rows_in_a_band(header, least_rows);
-  write_scan_lines(header, path, [&](ScanLines& lines) {
+  const bool is_deep = has_deep_channels(header);
+  int threads = kRowsAtOnce;
+  while (!is_deep && threads > 0 && exr_writing_bytes(header, threads) > room) threads /= 2;
+  const auto write = [&](Imf::OStream& stream, const std::vector<Imf::Header>& some_parts) {
+    ScanLines lines(stream, header, header.exr, threads, some_parts);
     Image band = header;
     for (PixelRect& rows = band.window; rows.y0 < header.window.y1; rows.y0 = rows.y1) {
       rows.y1 = min(rows.y0 + height, header.window.y1);
@@ -213,7 +280,12 @@ void write_exr_in_bands(const Image& header, uint32_t least_rows, const std::fil
       fill(band);
       lines.add(band);
     }
-  });
+  };
+  if (threads == 0) {
+    const std::vector<std::vector<Imf::Header>> groups = groups_of_parts(header, room);
+    if (groups.size() > 1) return write_parts_by_groups(groups, path, write);
+  }
+  write_whole_or_not(path, [&](Imf::OStream& stream) { write(stream, {}); });
 }
 
 Bytes encode_tiled_exr_header(const Image& image, uint32_t tile_side) {

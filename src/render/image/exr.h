@@ -15,9 +15,12 @@ Bytes encode_exr(const Image& image);
 // In the image's own form. The file appears whole, or not at all.
 void write_exr(const Image& image, const std::filesystem::path& path);
 // The same, for an image that has no pixels. `fill` is given its bands, black and from the top
-// down. Each but the last has a multiple of `least_rows`.
+// down. Each but the last has a multiple of `least_rows`. To compress within `room`, it may use
+// fewer threads, and go through the bands once for each few parts.
 void write_exr_in_bands(const Image& header, uint32_t least_rows, const std::filesystem::path& path,
-                        const std::function<void(Image& band)>& fill);
+                        const std::function<void(Image& band)>& fill, uint64_t room = UINT64_MAX);
+// The least room within which that can keep.
+uint64_t least_exr_writing_bytes(const Image& header);
 // How many rows of the image to hold at once: a multiple of `least`.
 uint32_t rows_in_a_band(const Image& header, uint32_t least);
 // The memory that `write_exr` takes on so many threads. Only the image's header counts.

@@ -16,7 +16,8 @@ class TileSpool {
       : file_(beside, AtomicFile::Drafting::kNameless) {}
 
   void put(uint64_t key, ByteView data);
-  // Forgets the key. Returns nothing if there is no such key.
+  // These return nothing if there is no such key. The second also forgets it.
+  std::optional<Bytes> get(uint64_t key);
   std::optional<Bytes> take(uint64_t key);
 
  private:

@@ -56,6 +56,36 @@ Image half_noise() {
   return image;
 }
 
+TEST(Exr, PartsThatAreWrittenAFewAtATimeHaveTheSamePixels) {
+  const testing::TemporaryFolder folder;
+  Image image{.width = 300, .height = 300, .window = {0, 0, 300, 300}};
+  for (const std::string layer : {"", "a.", "b.", "c."}) {
+    for (const char* channel : {"R", "G", "B"}) {
+      for (uint64_t i = 0; i < image.window.area(); ++i)
+        image.channels[layer + channel].push_back(
+            static_cast<float>(hash_of(hash_text(layer + channel), i) % 99));
+    }
+  }
+  image.exr.parts = true;
+  for (const ExrCompression compression : {ExrCompression::kZip, ExrCompression::kDwab}) {
+    image.exr.compression = compression;
+    Image header = image.blank({});
+    header.window = image.window;
+    int passes = 0;
+    const auto fill = [&](Image& band) {
+      passes += band.window.y0 == 0 ? 1 : 0;
+      paste(image, band);
+    };
+    write_exr(image, folder.path() / "whole.exr");
+    write_exr_in_bands(header, 32, folder.path() / "few.exr", fill,
+                       2 * least_exr_writing_bytes(header));
+    EXPECT_EQ(passes, 2);
+    EXPECT_TRUE(read_exr(folder.path() / "few.exr").channels ==
+                read_exr(folder.path() / "whole.exr").channels);
+  }
+  EXPECT_EQ(std::distance(std::filesystem::directory_iterator(folder.path()), {}), 2);
+}
+
 TEST(TiledExr, OpenExrReadsEveryBitOfTilesThatCameInAnyOrder) {
   const testing::TemporaryFolder folder;
   const Image image = half_noise();
