@@ -124,6 +124,7 @@ the commits that it cites.
 | [sockets-disk-and-allocator](sockets-disk-and-allocator.md) | What else counts against a memory cap? | Socket buffers, the page cache and the allocator, so each is bounded. | A direct read of 1 MB takes 161 to 304 µs, against 847 to 911 |
 | [spreading-blobs](spreading-blobs.md) | How does one blob reach every worker? | Along a binary tree, in the order of asking. | A frame under a new sky in 0.87 s, down from 2.34 |
 | [stored-formats](stored-formats.md) † | How does a released scene open in every later version? | Each blob has one format with optional sections, and released ones are read in place. | Nothing is rewritten, and ids stay |
+| [writers-memory](writers-memory.md) | How does the leader write any frame within its 1 GB, and hold up nobody's draft? | Each step of a write waits for its bytes in one of three parts, and the large steps are made smaller. | Beside slow outputs the leader's peak fell from 1,011 to 95 MB |
 
 ## Finding hits
 

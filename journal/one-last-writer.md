@@ -45,6 +45,9 @@ Files of another farm's id have no order with this one's, and are replaced.
 
 The first is kept too, so a cancel is safe on any server. SeaweedFS 4.18 answered 412 to a wrong condition, both on a put and on the end of an upload in parts. A server that answers 501 is sent the request again without the condition.
 
+Some servers ignore conditions, and no answer shows that. So there is also a repair. Where a request may be on its way, the later file is kept for as long as a signature is valid, and is put back if an earlier rank appears.
+The wrong file is then there for a quarter of a second, or for a thirtieth of the time since the right one came.
+
 ## Wrong guesses
 
 - **That a fence and a rank are enough.** A final is in the bucket, a mistake is sent and cancelled, and the final is sent again. The third sequence finds its file unchanged and writes nothing, so the mistake's late put still has the right tag.

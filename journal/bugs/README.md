@@ -11,7 +11,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
-- [A dead leader's write can replace a later file in a bucket that has no conditional writes](late-write-to-a-bucket-without-conditions.md)
+- [In a bucket that has no conditional writes, a late write is undone only while the next leader lives](late-write-to-a-bucket-without-conditions.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
@@ -688,6 +688,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One stray object with an odd key stops all collection in an S3 store](s3-odd-key-stops-collection.md)
 - [1,024 animated frames closed the farm to new scenes for good](scene-limit-never-frees.md)
 - [A stored scene's second copy took the room of its only job](second-copy-takes-the-only-jobs-room.md)
+- [Sequences stayed stuck after a hung share was mounted again](sequences-stay-stuck-after-a-remount.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
 - [A finished tile was not copied while its first keeper was blamed for a stall](shunned-keeper-hides-its-tile.md)
 - [Clocks that are 20 minutes off shut a farm with an S3 store](skewed-clock-shuts-an-s3-store.md)
@@ -969,6 +970,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that slowed down kept a weight between its two speeds](weight-keeps-a-mixed-measurement.md)
 - [A farm that held a city refused it once it was wide](wide-city-does-not-divide.md)
 - [Hundreds of workers could swamp a small store](workers-swamp-a-small-store.md)
+- [The leader passed its memory while it wrote files, and one artist's PNGs held up everybody's](writers-pass-the-leaders-memory.md)
 - [Writing the image took `ferry render` past its `--memory`](writing-passes-memory.md)
 - [Coordinators that were given the wrong etcd had the workers delete every image](wrong-etcd-deletes-images.md)
 

@@ -10,8 +10,8 @@
 
 **Fix.** A put has the condition that the object is the one that was judged, and a look waits for this process's own upload of that key. See [the decision](../one-last-writer.md).
 
-The third script's stand-in for a bucket gives no tags and ignores conditions, so it [still shows the bug](late-write-to-a-bucket-without-conditions.md). The tests' stand-in keeps them, as Amazon's reference says and as SeaweedFS does.
+The third script's stand-in for a bucket ignores conditions, as some servers do. So a file whose path was in hand at an election, or whose put was given up, is also kept and watched for 15 minutes. It is put back if an earlier rank appears. That is a repair, with [a limit](late-write-to-a-bucket-without-conditions.md).
 
 **Test.** `system.last_writer.InABucket`.
 
-**Cost.** One or two more requests for each frame.
+**Cost.** One or two more requests for each frame, and about 200 looks at each file that is watched.

@@ -1,16 +1,16 @@
-# A dead leader's write can replace a later file in a bucket that has no conditional writes
+# In a bucket that has no conditional writes, a late write is undone only while the next leader lives
 
-**Status:** open. **Kind:** lost data. **Reproductions:** `operator/deposed_leaders_put_replaces_a_later_file`.
+**Status:** open. **Kind:** lost data. **Reproductions:** its test.
 
-**How it showed.** The bucket held a put while its leader was killed. A later sequence wrote the file, and was `done`. The put then replaced it.
+**How it showed.** The bucket held a put while its leader was killed. A later sequence wrote the file, and was `done`. The next leader was killed too, and the put then replaced the file for good.
 
-**Found by.** The tester of the operator's tools.
+**Found by.** The developer of [the repair](late-write-replaces-a-later-file.md).
 
-**Cause.** The server has the whole request, and carries it out when it pleases, whatever the object then is.
+**Cause.** The server has the whole request, and carries it out when it pleases, whatever the object then is. The file to put back is only in the next leader's temporary folder. That leader keeps 128 such files and 4 GB at most.
 
-**Fix.** None for such a server. Any request that can make a file appear can be the late one, and only the server can refuse it. To wait for it would stop the path for ever, since a new leader cannot tell a late request from a lost one.
-A server with conditional writes [is fenced](late-write-replaces-a-later-file.md). Submitting the later sequence again mends the file.
+**Fix.** None. Any request that can make a file appear can be the late one, and only the server can refuse it. To wait until no request can be valid would stop the path for 15 minutes after each election, on every server, since nothing shows that a server ignores conditions.
+A server with conditional writes is fenced. Submitting the later sequence again mends the file.
 
-**Test.** `system.last_writer.InABucket.test_nor_on_a_server_that_ignores_conditions`, which is marked as expected to fail.
+**Test.** `system.last_writer.InABucket.test_but_not_if_the_next_leader_dies_too`, which is marked as expected to fail.
 
 **Cost.** None.

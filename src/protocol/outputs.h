@@ -41,6 +41,9 @@ std::string output_path(const pb::SequenceOrder& order, int frame);
 // Paths that differ only in the case of ASCII letters are one file on some shares.
 std::string without_case(std::string path);
 
+// No server takes a signed request that is older than this.
+inline constexpr Duration kLifeOfARequest = 15min;
+
 // The farm's own hidden files in the outputs begin with this.
 inline constexpr const char* kDraftsPrefix = ".ferry-";
 
@@ -101,6 +104,8 @@ class Outputs {
     // of that sequence may still arrive, or a backup bring it back. So a file from before that rank
     // is given the writer's own, even if its image stays.
     uint64_t abandoned = 0;
+    // For how much longer an earlier leader's request to write the path may arrive.
+    Duration doubted_for{};
   };
   struct Answer {
     // The file is that very image, whole, and on the disk. Or else it is a later sequence's.

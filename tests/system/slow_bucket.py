@@ -15,10 +15,13 @@ LABEL = "x-amz-meta-ferry-hallmark"
 class HeldWrite:
     def __init__(self):
         self.has_come, self.may_go, self.has_ended = (threading.Event() for _ in range(3))
+        self.connection, self.has_landed = None, False
 
     def let_go(self):
+        """Returns whether the bucket carried it out."""
         self.may_go.set()
         self.has_ended.wait()
+        return self.has_landed
 
 
 class SlowBucket(http.server.ThreadingHTTPServer):
@@ -75,6 +78,7 @@ class Handler(http.server.BaseHTTPRequestHandler):
         bucket = self.server
         held = bucket.to_hold.pop() if bucket.to_hold else None
         if held:
+            held.connection = self.connection
             held.has_come.set()
             held.may_go.wait()
         wanted = self.headers["If-Match"] or self.headers["If-None-Match"]
@@ -88,6 +92,8 @@ class Handler(http.server.BaseHTTPRequestHandler):
                 bucket.objects[self.key] = (body, {"ETag": f'"{tag}"', LABEL: label})
                 bucket.archived.discard(self.key)
                 bucket.writes += 1
+                if held:
+                    held.has_landed = True
                 self.answer(200, said.encode(), {"ETag": f'"{tag}"'})
         if held:
             held.has_ended.set()

@@ -26,7 +26,8 @@ std::optional<Outputs::Target> deep_target_beside(const Outputs::Target& target)
   return Outputs::Target{.writer = target.writer,
                          .path = path,
                          .recipe = BlobId::of(bytes_of("deep " + target.recipe.hex())),
-                         .abandoned = target.abandoned};
+                         .abandoned = target.abandoned,
+                         .doubted_for = target.doubted_for};
 }
 
 }  // namespace

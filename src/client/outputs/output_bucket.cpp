@@ -4,6 +4,7 @@
 #include <condition_variable>
 #include <set>
 
+#include "client/outputs/doubted_keys.h"
 #include "client/outputs/output_place.h"
 #include "client/outputs/share_entries.h"
 #include "protocol/outputs.h"
@@ -33,8 +34,12 @@ void remove_dead_scratch() {
   }
 }
 
-// Returns the file, which no longer has a name, and its label.
-std::pair<File, std::string> make_in_scratch(const OutputPlace::Replacement& replacement) {
+struct MadeFile {
+  File file;  // It no longer has a name.
+  std::string label;
+};
+
+MadeFile make_in_scratch(const OutputPlace::Replacement& replacement) {
   const Draft scratch(std::filesystem::temp_directory_path() / kScratchName);
   if (::mkdir(scratch.path().c_str(), S_IRWXU) != 0) fail_on_entry(scratch.path(), "create");
   const std::optional<File> lock = lock_scratch(scratch.path());
@@ -45,6 +50,7 @@ std::pair<File, std::string> make_in_scratch(const OutputPlace::Replacement& rep
 // A frame is made in the system's temporary folder, and sent from there on the condition that the
 // object is still the one that was judged. So a request that comes after a later file does nothing.
 // This process's own uploads of one key also take turns, which needs no help from the server.
+// Where the server ignores conditions, a late request is undone instead (doubted_keys.h).
 class OutputBucket final : public OutputPlace {
  public:
   explicit OutputBucket(const std::string& location)
@@ -66,21 +72,13 @@ class OutputBucket final : public OutputPlace {
 
   void put(const std::string& path, const Replacement& replacement) override {
     if (!has_swept_.test_and_set()) remove_dead_scratch();
-    const auto [file, label] = make_in_scratch(replacement);
+    const auto made = std::make_shared<const MadeFile>(make_in_scratch(replacement));
     const UploadTurn turn(*this, path);
-    S3Files::Upload upload{file, label};
-    for (int tries = 0; tries < kTriesAtAChangingObject; ++tries) {
-      const std::optional<S3Files::Found> object = find(path);
-      const Found found = object ? view_of(path, *object) : Found{};
-      if (!replacement.may_go_on(object ? &found : nullptr)) return;
-      const std::optional<std::string> tag = files_.replace(path, object, upload);
-      if (!tag) continue;
-      // The same bytes get the same tag, which would bar no request. In parts they get another.
-      const bool bars_nothing = object && !tag->empty() && *tag == object->tag;
-      if (!replacement.is_contested || !bars_nothing || upload.is_always_in_parts) return;
-      upload.is_always_in_parts = true;
-    }
-    throw Failure("{}: another writer keeps changing it", path);
+    doubted_.doubt(path, replacement.doubted_for);
+    if (!upload(path, *made, replacement)) return;
+    doubted_.keep(path, made->file.size(), [this, path, made, is_earlier = replacement.is_earlier] {
+      put_back(path, *made, is_earlier);
+    });
   }
 
  private:
@@ -102,6 +100,40 @@ class OutputBucket final : public OutputPlace {
     const std::string& key_;
   };
 
+  // Returns false if the replacement was not to go on.
+  bool upload(const std::string& path, const MadeFile& made, const Replacement& replacement) {
+    S3Files::Upload sent{made.file, made.label};
+    for (int tries = 0; tries < kTriesAtAChangingObject; ++tries) {
+      const std::optional<S3Files::Found> object = find(path);
+      const Found found = object ? view_of(path, *object) : Found{};
+      if (!replacement.may_go_on(object ? &found : nullptr)) return false;
+      std::optional<std::string> tag;
+      try {
+        tag = files_.replace(path, object, sent);
+      } catch (const Error&) {
+        doubted_.doubt(path, kLifeOfARequest);
+        throw;
+      }
+      if (!tag) continue;
+      // The same bytes get the same tag, which would bar no request. In parts they get another.
+      const bool bars_nothing = object && !tag->empty() && *tag == object->tag;
+      if (!replacement.is_contested || !bars_nothing || sent.is_always_in_parts) return true;
+      sent.is_always_in_parts = true;
+    }
+    throw Failure("{}: another writer keeps changing it", path);
+  }
+
+  // If the bucket does not answer, the next check tries again.
+  void put_back(const std::string& path, const MadeFile& made,
+                const std::function<bool(const Found&)>& is_earlier) try {
+    const UploadTurn turn(*this, path);
+    upload(path, made, {.may_go_on = [&](const Found* found) {
+             return found != nullptr && is_earlier(*found);
+           }});
+  } catch (const std::exception&) {
+    return;
+  }
+
   std::optional<S3Files::Found> find(const std::string& path) {
     inspect(path);
     return files_.find(path);
@@ -117,6 +149,7 @@ class OutputBucket final : public OutputPlace {
   }
 
   const S3Files files_;
+  DoubtedKeys doubted_;
   std::atomic_flag has_swept_;
   std::mutex mutex_;
   std::condition_variable upload_ended_;

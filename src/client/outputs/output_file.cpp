@@ -85,7 +85,13 @@ void OutputFile::write(const Make& make, const std::function<void()>& confirm) c
     confirm();
     return true;
   };
-  place_.put(target_.path, {make_and_seal, may_go_on, target_.abandoned != 0});
+  const auto is_earlier = [path = target_.path,
+                           own = target_.writer.rank](const OutputPlace::Found& found) {
+    const std::optional<WriterRank> rank = Hallmark(found, path).rank();
+    return rank && own.is_after(*rank);
+  };
+  place_.put(target_.path,
+             {make_and_seal, may_go_on, target_.abandoned != 0, target_.doubted_for, is_earlier});
 }
 
 }  // namespace ferry

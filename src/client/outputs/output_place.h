@@ -1,5 +1,6 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <memory>
@@ -43,6 +44,10 @@ class OutputPlace {
     std::function<bool(const Found*)> may_go_on;
     // A request to replace the present file may still be on its way.
     bool is_contested = false;
+    // For so long, another process's request may yet arrive.
+    std::chrono::nanoseconds doubted_for{};
+    // Whether that file was written by an earlier sequence. It may be asked long after the put.
+    std::function<bool(const Found&)> is_earlier;
   };
 
   virtual ~OutputPlace() = default;

@@ -24,6 +24,11 @@ Sequence::Sequence(SequenceContext& context, const pb::SequenceRecord& record, b
       !std::ranges::all_of(record.open(), is_begun) ||
       !std::ranges::all_of(record.failed(), is_begun))
     throw BadInput("its record is malformed");
+  if (is_recorded && (!has_ended() || kept_for() > Duration{})) {
+    inherited_.assign(record.open().begin(), record.open().end());
+    for (uint32_t place = begun_; place < min<size_t>(begun_ + kMostInHand, record.sent()); ++place)
+      inherited_.push_back(place);
+  }
   if (has_ended()) {
     frames_ = std::vector<int>();
     return;

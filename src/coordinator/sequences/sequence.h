@@ -85,7 +85,9 @@ class Sequence : public RecordedSequence {
   std::string path_of(uint32_t place) const;
   std::string why_it_may_not_write(uint32_t place, std::span<const Sequence* const> earlier) const;
   Outputs::Target target_of(uint32_t place, const pb::JobRecord& job, uint64_t kernel) const;
-  uint64_t last_to_abandon(const std::string& path) const;
+  std::optional<uint32_t> place_of(const std::string& path) const;
+  bool was_in_hand_at_the_election(const std::string& path) const;
+  void note_earlier_writers(Outputs::Target& target) const;
   bool may_use_the_outputs(Frame& frame);
   void hear_trouble(uint32_t place, Frame& frame, const Outputs::Answer& answer);
   void look_for(uint32_t place, const Frame& frame);
@@ -99,7 +101,8 @@ class Sequence : public RecordedSequence {
   const OutputPaths paths_{intended_.order().write()};
   const Instant made_at_ = context_.leader.runtime.now();
   uint32_t total_;
-  uint32_t begun_;  // The frames before this one are finished, or in hand.
+  std::vector<uint32_t> inherited_;  // The frames that the last leader may have had in hand.
+  uint32_t begun_;                   // The frames before this one are finished, or in hand.
   std::map<uint32_t, Frame> in_hand_;
   std::string holdup_;  // Why it takes no further frame, if it has the room for one.
   Instant last_heard_;

@@ -48,15 +48,23 @@ WriterRank Sequence::rank() const {
           intended_.rank() != 0 ? intended_.rank() : intended_.place()};
 }
 
+std::optional<uint32_t> Sequence::place_of(const std::string& path) const {
+  if (!paths_.may_have(path)) return std::nullopt;
+  if (!has_ended()) return paths_.place_of(path, frames_);
+  return paths_.place_of(path, parse_frame_list(record().order().frames()));
+}
+
 bool Sequence::has_yet_to_write(const std::string& path) const {
-  if (record().ending() == pb::JobRecord::DONE || !paths_.may_have(path)) return false;
-  if (!has_ended()) {
-    const std::optional<uint32_t> place = paths_.place_of(path, frames_);
-    return place && !has_finished(*place);
-  }
-  const auto place = paths_.place_of(path, parse_frame_list(record().order().frames()));
-  return place && (*place >= record().begun() || std::ranges::count(record().open(), *place) > 0 ||
-                   std::ranges::count(record().failed(), *place) > 0);
+  if (record().ending() == pb::JobRecord::DONE) return false;
+  const std::optional<uint32_t> place = place_of(path);
+  if (!place || !has_ended()) return place && !has_finished(*place);
+  return *place >= record().begun() || std::ranges::count(record().open(), *place) > 0 ||
+         std::ranges::count(record().failed(), *place) > 0;
+}
+
+bool Sequence::was_in_hand_at_the_election(const std::string& path) const {
+  const std::optional<uint32_t> place = inherited_.empty() ? std::nullopt : place_of(path);
+  return place && std::ranges::count(inherited_, *place) > 0;
 }
 
 std::string Sequence::file_shared_with(const OutputPaths& paths,
@@ -81,14 +89,17 @@ std::string Sequence::why_it_may_not_write(uint32_t place,
   return "";
 }
 
-uint64_t Sequence::last_to_abandon(const std::string& path) const {
-  uint64_t last = 0;
+void Sequence::note_earlier_writers(Outputs::Target& target) const {
+  const std::string path = without_case(target.path);
   for (const auto& entry : context_.sequences) {
     const Sequence& other = entry.second;
     const uint64_t its = other.rank().number;
-    if (its > last && its < rank().number && other.has_yet_to_write(path)) last = its;
+    if (its >= rank().number) continue;
+    if (its > target.abandoned && other.has_yet_to_write(path)) target.abandoned = its;
+    const Duration left = other.made_at_ + kLifeOfARequest - context_.leader.runtime.now();
+    if (left > target.doubted_for && other.was_in_hand_at_the_election(path))
+      target.doubted_for = left;
   }
-  return last;
 }
 
 // It goes by the scene's body, since the scene's other shots change no pixel of this one.
@@ -99,13 +110,14 @@ Outputs::Target Sequence::target_of(uint32_t place, const pb::JobRecord& job,
   const std::string recipe =
       fmt::format("{} {} {:016x} {}{}", body_of(context_.library, job.scene()), shot, kernel,
                   order.denoise(), order.denoising().SerializeAsString());
-  return {.writer = {context_.leader.farm.outputs(), intended_.artist(),
-                     intended_.replaces_only_own_files(), rank()},
-          .path = path_of(place),
-          .recipe = BlobId::of(bytes_of(recipe)),
-          .denoising = denoising_of(order),
-          .bare_shot = job.bare_shot(),
-          .abandoned = last_to_abandon(without_case(path_of(place)))};
+  Outputs::Target target{.writer = {context_.leader.farm.outputs(), intended_.artist(),
+                                    intended_.replaces_only_own_files(), rank()},
+                         .path = path_of(place),
+                         .recipe = BlobId::of(bytes_of(recipe)),
+                         .denoising = denoising_of(order),
+                         .bare_shot = job.bare_shot()};
+  note_earlier_writers(target);
+  return target;
 }
 
 // A farm that was replaced while it was down learns so only from its store. So in each term, no

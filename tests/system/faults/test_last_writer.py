@@ -1,6 +1,7 @@
 """One path has one last writer: the later sequence, whatever became of the earlier one."""
 
 import os
+import socket
 import unittest.mock
 
 from harness import read_exr
@@ -76,8 +77,8 @@ class InABucket(LastWriterTest):
         self.assertTrue(held.has_come.wait(PATIENCE_SECONDS))
         return number, held
 
-    def outlive_a_leader(self, paths, cancels):
-        """Returns the paths at which a dead leader's writes replace what later sequences delivered."""
+    def outlive_a_leader(self, paths, cancels, meanwhile=lambda: None):
+        """A dead leader's writes arrive after later sequences' files. Returns those files, and how many were replaced."""
         writes = {path: self.order_held(1, path, "--artist", path) for path in paths}
         for number, _ in writes.values() if cancels else ():
             self.ferry("cancel", number)
@@ -85,14 +86,16 @@ class InABucket(LastWriterTest):
         for path in paths:
             self.finish(4, path)
         delivered = {path: self.bucket[path] for path in paths}
-        for _, held in writes.values():
-            held.let_go()
-        return [path for path in paths if self.bucket[path] != delivered[path]]
+        meanwhile()
+        return delivered, sum(held.let_go() for _, held in writes.values())
+
+    def has(self, files):
+        return all(self.bucket[path] == data for path, data in files.items())
 
     def test_a_dead_leaders_writes_replace_no_later_file(self):
         self.start_with_bucket()
         self.finish(2, "old.exr")
-        self.assertEqual(self.outlive_a_leader(["new.exr", "old.exr", "new.png"], cancels=False), [])
+        self.assertEqual(self.outlive_a_leader(["new.exr", "old.exr", "new.png"], cancels=False)[1], 0)
 
     def test_nor_one_that_the_later_sequence_found_unchanged(self):
         self.start_with_bucket()
@@ -100,17 +103,35 @@ class InABucket(LastWriterTest):
         for path in paths:
             self.finish(4, path)
         png = self.bucket["same.png"]
-        self.assertEqual(self.outlive_a_leader(paths, cancels=True), [])
+        self.assertEqual(self.outlive_a_leader(paths, cancels=True)[1], 0)
         self.assertTrue(self.bucket["same.png"] == png)
         writes = self.bucket.writes
         self.assertEqual([self.finish(4, path)["unchanged"] for path in paths], [1, 1])
         self.assertEqual(self.bucket.writes, writes)
 
-    def test_nor_on_a_server_that_ignores_conditions(self):
+    def test_a_server_that_ignores_conditions_is_given_the_later_files_again(self):
+        for cancels in (False, True):
+            self.start_with_bucket("ignored")
+            self.finish(4, "same.exr")
+            delivered, replaced = self.outlive_a_leader(["new.exr", "new.png", "same.exr"], cancels)
+            self.assertEqual(replaced, 3)
+            wait_until(lambda files=delivered: self.has(files), "the repair")
+
+    def test_so_it_is_after_a_write_that_was_given_up(self):
         self.start_with_bucket("ignored")
-        replaced = self.outlive_a_leader(["new.exr"], cancels=False)
+        first, held = self.order_held(1, "a.exr")
+        held.connection.shutdown(socket.SHUT_RDWR)
+        self.ferry("wait", first)
+        self.finish(4, "a.exr")
+        delivered = {"a.exr": self.bucket["a.exr"]}
+        self.assertTrue(held.let_go())
+        wait_until(lambda: self.has(delivered), "the repair")
+
+    def test_but_not_if_the_next_leader_dies_too(self):
+        farm = self.start_with_bucket("ignored")
+        delivered, _ = self.outlive_a_leader(["new.exr"], False, lambda: farm.kill(farm.leader()[0]))
         with self.known_bug("late-write-to-a-bucket-without-conditions"):
-            self.assertEqual(replaced, [])
+            self.assertTrue(self.has(delivered))
 
     def test_a_cancelled_sequences_write_is_awaited_where_the_server_has_no_conditions(self):
         self.start_with_bucket("refused")

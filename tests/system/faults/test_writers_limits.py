@@ -5,6 +5,7 @@ import os
 import pathlib
 import re
 
+from harness import read_exr
 from local_farm import wait_until
 from sequences import SequenceTest
 
@@ -33,6 +34,10 @@ class Memory(SequenceTest):
         self.start_writing_farm(2)
         frame = (self.still, "--time", 0, "--resolution", "768x768", "--spp", 1, "--denoise")
         self.assert_memory_under(self.growth_of_the_leader(*frame), 320 * MEGABYTE)
+        blocks = read_exr(self.outputs / "sq10/beauty.0001.exr")
+        self.ferry("render", *frame, "-o", "whole.exr")
+        whole = read_exr(self.folder / "whole.exr")["denoised.G"]
+        self.assertLess(abs(blocks["denoised.G"] - whole).mean(), abs(blocks["G"] - whole).mean() / 10)
 
 
 class HungShare(SequenceTest):
