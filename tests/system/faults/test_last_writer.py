@@ -6,6 +6,7 @@ import unittest.mock
 
 from harness import read_exr
 from local_farm import PATIENCE_SECONDS, wait_until
+from s3_server import S3Server
 from sequences import SequenceTest
 from slow_bucket import SlowBucket
 
@@ -153,6 +154,18 @@ class InABucket(LastWriterTest):
         self.start_with_bucket()
         self.order_held(1, "a.exr")
         self.assertEqual(list(temporary.rglob("frame")), [])
+
+    def test_a_real_server_takes_an_unchanged_png_again_in_parts(self):
+        s3 = S3Server.for_test(self)
+        self.enterContext(unittest.mock.patch.dict(os.environ, s3.environment))
+        self.start_writing_farm(2, outputs=s3.location("show"))
+        self.finish(4, "a b.png")
+        png = s3.request("GET", "show/a%20b.png")[1]
+        self.ferry("cancel", self.send(*self.pan, "--resolution", "512x512", "--spp", 65536, frames="1", pattern="a b.png"))
+        for _ in range(2):
+            self.assertEqual(self.finish(4, "a b.png")["unchanged"], 1)
+        self.assertTrue(s3.request("GET", "show/a%20b.png")[1] == png)
+        self.assertRegex(s3.request("GET", "?list-type=2&prefix=show")[1].decode(), "<ETag>[^<]*-1[^<]*</ETag>")
 
     def test_an_archived_frame_is_replaced(self):
         self.start_with_bucket()
