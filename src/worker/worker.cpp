@@ -81,6 +81,7 @@ class Worker::Parts {
                    [this](const pb::ReadTiles& read, const Endpoint::Respond& respond) {
                      keeper_.serve(read, respond);
                    }),
+        folder_(context_, disk, keeper_.store(), storage_.fetcher(), broker_),
         scrubber_(context_),
         marks_(runtime, disk),
         records_(runtime, disk),
@@ -366,7 +367,7 @@ class Worker::Parts {
   PageServer page_server_;
   BakeService bakes_;
   DenoiseService denoising_;
-  CellFolder folder_{context_, keeper_.store(), storage_.fetcher(), broker_};
+  CellFolder folder_;
   Scrubber scrubber_;
   MarkKeeper marks_;
   RecordLog records_;

@@ -30,7 +30,7 @@ void probe(Disk& disk, uint64_t seed) {
 
 uint64_t count_temporary_bytes(const Disk& disk) {
   uint64_t bytes = 0;
-  for (const char* folder : {"incoming", "chunks"}) {
+  for (const char* folder : {"incoming", "chunks", "folds"}) {
     for (const Disk::Entry& entry : disk.list(folder)) bytes += entry.bytes;
   }
   return bytes;

@@ -48,6 +48,12 @@ struct CellFolder::Making {
   std::vector<uint64_t> digests;  // By tile.
 };
 
+CellFolder::CellFolder(const WorkerContext& context, Disk& disk, TileStore& store,
+                       BlobFetcher& fetcher, MemoryBroker& broker)
+    : context_(context), disk_(disk), store_(store), fetcher_(fetcher), broker_(broker) {
+  SpilledCells::remove_all(disk);
+}
+
 // Returns how much could be reserved, and what keeps it so.
 std::pair<uint64_t, std::shared_ptr<const void>> CellFolder::reserve(uint64_t wanted) {
   while (!broker_.reserve(wanted)) wanted /= 2;
@@ -55,16 +61,41 @@ std::pair<uint64_t, std::shared_ptr<const void>> CellFolder::reserve(uint64_t wa
           {nullptr, lifetime_.guard([this, wanted](const void*) { broker_.release(wanted); })}};
 }
 
+// A call may come after the plan that stopped its stage, so a fold goes once it is no longer asked
+// for. It outlasts the leader's patience, since the next try can use what this one has read.
 std::shared_ptr<CellFolder::Fold> CellFolder::fold_for(const pb::FoldCells& order) {
   const JobId stage = order.training().stage();
-  if (const auto found = folds_.find(stage); found != folds_.end()) return found->second;
+  const Instant kept_until = context_.runtime.now() + 2 * patience_of(order.training());
+  if (const auto found = folds_.find(stage); found != folds_.end()) {
+    found->second->kept_until = std::max(found->second->kept_until, kept_until);
+    return found->second;
+  }
   auto [room, reservation] =
       reserve(min(order.useful_room(), context_.budget.scene / kShareOfAFold));
-  const auto fold = std::make_shared<Fold>(Fold{max(room, kLeastFoldBytes), reservation});
-  // The call may have come after the plan that stopped the stage.
-  context_.runtime.after(patience_of(order.training()),
-                         lifetime_.guard([this, stage] { forget(stage); }));
-  return folds_[stage] = fold;
+  const auto fold = folds_[stage] = std::make_shared<Fold>(Fold{
+      .room = max(room, kLeastFoldBytes), .reservation = reservation, .kept_until = kept_until});
+  expire(stage, fold);
+  return fold;
+}
+
+void CellFolder::expire(JobId stage, const std::weak_ptr<Fold>& watched) {
+  const auto found = folds_.find(stage);
+  if (found == folds_.end() || found->second != watched.lock()) return;
+  const Duration left = found->second->kept_until - context_.runtime.now();
+  if (left <= Duration{}) return forget(stage);
+  context_.runtime.after(left, lifetime_.guard([this, stage, watched] { expire(stage, watched); }));
+}
+
+// Its files go with its last user.
+std::shared_ptr<SpilledCells> CellFolder::make_spill(const pb::FoldCells& order, uint64_t room) {
+  const auto cells =
+      std::make_shared<SpilledCells>(disk_, spills_made_++, order.sums_per_cell(), room);
+  const auto remove = [this, cells](const SpilledCells*) {
+    if (cells->is_empty()) return;
+    context_.runtime.run_in(
+        Runtime::Pool::kDisk, [cells] { cells->clear(); }, [] {});
+  };
+  return {cells.get(), lifetime_.guard(remove)};
 }
 
 void CellFolder::serve(const pb::FoldCells& order, const Endpoint::Respond& respond) {
@@ -89,18 +120,27 @@ void CellFolder::serve(const pb::FoldCells& order, const Endpoint::Respond& resp
 void CellFolder::serve_own(const pb::FoldCells& order, const std::shared_ptr<Fold>& fold,
                            const Endpoint::Respond& respond) {
   if (!fold->own || !fold->own->serves(order.training().holders(0), order.first_place())) {
+    const uint64_t room = fold->room / 2;
     fold->own =
         std::make_shared<OwnCells>(context_.runtime, store_, order.training(), order.first_place(),
-                                   fold->room / 2, clamp(context_.options.threads, 1U, kMostLanes));
+                                   room, clamp(context_.options.threads, 1U, kMostLanes),
+                                   fold->may_spill ? make_spill(order, room) : nullptr);
   }
-  fold->own->when_read([this, order, fold, own = fold->own, respond] {
-    if (!own->error().empty())
-      return respond(error_response(fmt::format("on {}, {}", context_.options.name, own->error())));
+  const auto answer = [this, order, fold, own = fold->own, respond](const OwnCells::Page& page) {
+    if (!page.value && own->has_failed_to_spill()) {
+      if (fold->may_spill)
+        context_.runtime.warn("a light cache is folded slowly, without the disk: {}", page.error);
+      fold->may_spill = false;
+      return serve_own(order, fold, respond);
+    }
+    if (!page.value)
+      return respond(error_response(fmt::format("on {}, {}", context_.options.name, page.error)));
     context_.runtime.offload(
         Runtime::Pool::kDisk,
-        [order, own] { return answer_to(order, own->runs(), own->digests()); },
+        [order, own, runs = *page.value] { return answer_to(order, *runs, own->digests()); },
         [fold, respond](Result<pb::Response> result) { respond(response_of(std::move(result))); });
-  });
+  };
+  fold->own->get(order.first_place(), answer);
 }
 
 // The holders of one row are asked one by one. Those of several are asked through one of each row,

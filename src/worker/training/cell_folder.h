@@ -14,17 +14,18 @@ namespace ferry {
 // its room, and the maker then asks for the rest, so any training fits any worker.
 //
 // Every call is a pure function of its arguments. If one fails, the whole fold does, and the leader
-// orders another. See journal/light-cache-on-the-farm.md.
+// orders another, for which the keepers still have their own sums. See
+// journal/light-cache-on-the-farm.md.
 class CellFolder {
  public:
-  CellFolder(const WorkerContext& context, TileStore& store, BlobFetcher& fetcher,
-             MemoryBroker& broker)
-      : context_(context), store_(store), fetcher_(fetcher), broker_(broker) {}
+  // Blocks, to remove the cells that an earlier process spilled.
+  CellFolder(const WorkerContext& context, Disk& disk, TileStore& store, BlobFetcher& fetcher,
+             MemoryBroker& broker);
 
   // Answers when the blob is in this worker's memory, where peers can fetch it, and then saves it.
   void make(const pb::TrainingTiles& training, const Endpoint::Respond& respond);
   void serve(const pb::FoldCells& order, const Endpoint::Respond& respond);
-  // Gives back the memory of a stage that is no longer traced.
+  // Gives back the memory and the disk of a stage that is no longer traced.
   void forget(JobId stage) { folds_.erase(stage); }
 
  private:
@@ -33,6 +34,8 @@ class CellFolder {
     uint64_t room = 0;
     std::shared_ptr<const void> reservation;
     std::shared_ptr<OwnCells> own;
+    bool may_spill = true;  // Until the disk has refused.
+    Instant kept_until;
   };
   struct Making;
   // What some calls gave, in the order in which they were made.
@@ -45,6 +48,8 @@ class CellFolder {
 
   std::pair<uint64_t, std::shared_ptr<const void>> reserve(uint64_t wanted);
   std::shared_ptr<Fold> fold_for(const pb::FoldCells& order);
+  void expire(JobId stage, const std::weak_ptr<Fold>& watched);
+  std::shared_ptr<SpilledCells> make_spill(const pb::FoldCells& order, uint64_t room);
   void serve_own(const pb::FoldCells& order, const std::shared_ptr<Fold>& fold,
                  const Endpoint::Respond& respond);
   std::vector<Order> divide(const pb::FoldCells& order) const;
@@ -53,10 +58,12 @@ class CellFolder {
   void publish(Making& making, Bytes blob, const BlobId& id);
 
   const WorkerContext& context_;
+  Disk& disk_;
   TileStore& store_;
   BlobFetcher& fetcher_;
   MemoryBroker& broker_;
   std::map<JobId, std::shared_ptr<Fold>> folds_;
+  uint64_t spills_made_ = 0;
   Lifetime lifetime_;
 };
 

@@ -110,8 +110,9 @@ CellRun run_of(const CellSums& cells) {
   return writer.finish(kLastPlace);
 }
 
-CellRun merge_runs(std::span<const CellRun> runs, uint32_t sums_per_cell, const CellChoice& choice,
-                   uint64_t most_bytes) {
+uint32_t merge_in_pieces(std::span<const CellRun> runs, uint32_t sums_per_cell,
+                         const CellChoice& choice, uint64_t piece_bytes,
+                         const std::function<bool(CellRun)>& take) {
   RunMerger merger(runs, sums_per_cell, choice);
   RunWriter writer;
   while (merger.has_next()) {
@@ -121,11 +122,24 @@ CellRun merge_runs(std::span<const CellRun> runs, uint32_t sums_per_cell, const 
     } else {
       writer.add(cell, merger.total_of(parts));
     }
-    if (writer.size() >= most_bytes && merger.has_next() &&
-        merger.next_cell().place() != cell.place())
-      return writer.finish(cell.place());
+    if (writer.size() < piece_bytes || !merger.has_next() ||
+        merger.next_cell().place() == cell.place())
+      continue;
+    if (!take(writer.finish(cell.place()))) return cell.place();
+    writer = {};
   }
-  return writer.finish(merger.last_place());
+  take(writer.finish(merger.last_place()));
+  return merger.last_place();
+}
+
+CellRun merge_runs(std::span<const CellRun> runs, uint32_t sums_per_cell, const CellChoice& choice,
+                   uint64_t most_bytes) {
+  CellRun first;
+  merge_in_pieces(runs, sums_per_cell, choice, most_bytes, [&](CellRun piece) {
+    first = std::move(piece);
+    return false;
+  });
+  return first;
 }
 
 uint32_t unpack_runs(std::span<const CellRun> runs, uint32_t sums_per_cell,

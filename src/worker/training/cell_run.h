@@ -31,6 +31,11 @@ struct CellChoice {
 // BadInput if a run is malformed. A result ends with the place that takes it to `most_bytes`.
 CellRun merge_runs(std::span<const CellRun> runs, uint32_t sums_per_cell, const CellChoice& choice,
                    uint64_t most_bytes);
+// Gives `take` the whole result, in pieces of about `piece_bytes`, until it returns false. Returns
+// the last place that was given.
+uint32_t merge_in_pieces(std::span<const CellRun> runs, uint32_t sums_per_cell,
+                         const CellChoice& choice, uint64_t piece_bytes,
+                         const std::function<bool(CellRun)>& take);
 // Gives `take` a few whole places at a time, until it returns false. Returns the last place that
 // was given.
 uint32_t unpack_runs(std::span<const CellRun> runs, uint32_t sums_per_cell,
