@@ -1,7 +1,10 @@
 // What the training of a light cache needs of the workers, and what it leaves on them.
 
+#include <gmock/gmock.h>
+
 #include "protocol/stages.h"
-#include "simulator/calm_farm.h"
+#include "shading/shot/shot_json.h"
+#include "simulator/cramped_farm.h"
 
 namespace ferry::simulator {
 namespace {
@@ -77,6 +80,46 @@ TEST_F(CachedFarm, TracesAgainTheTilesOfADiskThatHangs) {
   holders_of_a_training_tile().front()->disk.latency.hang(DiskLatency::Hang::kEverything);
   EXPECT_TRUE(finishes(artist, 120s));
   expect_the_references_cache();
+}
+
+class RoomToTrain : public Room {
+ protected:
+  // One tile, of a frame whose training counts as a megabyte for every 16,384 paths.
+  pb::ApiRequest crop(uint32_t paths) {
+    Shot shot{.width = 4 * kTileSide, .height = 4 * kTileSide, .samples = 2, .bounces = 2};
+    shot.crop = PixelRect{0, 0, kTileSide, kTileSide};
+    shot.camera.position = {0, 1000, 0};
+    shot.camera.look_at = {1000, 2000, 0};
+    shot.lights.push_back({"sky", EnvironmentLight{}});
+    shot.light_cache = LightCacheMode::kOn;
+    shot.light_cache_paths = paths;
+    pb::ApiRequest request = frame(1);
+    request.mutable_submit()->set_shot(shot_to_json(shot));
+    return request;
+  }
+};
+
+TEST_F(RoomToTrain, ATrainingThatCanNeverFitIsBadInput) {
+  leave_room_on_all(10 * kMegabyte);
+  const pb::ApiResponse answer = offer(crop(1 << 22));
+  EXPECT_EQ(answer.status(), pb::ApiResponse::BAD_INPUT);
+  EXPECT_THAT(answer.message(), ::testing::HasSubstr("light_cache_paths"));
+}
+
+TEST_F(RoomToTrain, AcceptedTrainingsKeepTheirRoomAndEnd) {
+  leave_room_on_all(10 * kMegabyte);
+  std::vector<uint32_t> accepted;
+  while (accepted.size() < 6) {
+    const uint32_t number = offer_paused(crop(1 << 18));
+    if (number == 0) break;
+    accepted.push_back(number);
+  }
+  ASSERT_THAT(accepted.size(), ::testing::AnyOf(1, 2)) << "each takes 16 MB of the 40";
+  EXPECT_EQ(offer(frame(8)).status(), pb::ApiResponse::REFUSED_FOR_NOW);
+  for (const uint32_t number : accepted) set_paused(number, false);
+  for (const uint32_t number : accepted) EXPECT_TRUE(is_done_within(number, 120s));
+  run_for(10s);
+  EXPECT_NE(offer_paused(frame(8)), 0) << "a finished job holds no room for its training";
 }
 
 }  // namespace

@@ -172,12 +172,13 @@ Retention::Backlogs Retention::backlogs(const std::map<uint32_t, pb::JobRecord>&
                                         uint32_t but) const {
   Backlogs backlogs;
   const auto count = [&](const pb::JobRecord& record) {
-    backlogs.by_artist[record.artist()] += record.film_bytes();
-    backlogs.all += record.film_bytes();
+    const uint64_t bytes = room_taken_by(record, membership_);
+    backlogs.by_artist[record.artist()] += bytes;
+    backlogs.all += bytes;
   };
   for (const auto& [number, job] : jobs_) {
     if (!job.has_ended() && job.needs_tracing() && !holds_no_room(job) && number != but)
-      count(job.record());
+      count(job.intended());
   }
   for (const auto& entry : arriving) count(entry.second);
   return backlogs;
@@ -196,7 +197,10 @@ std::optional<Tenant> Retention::tenant_of(const Job& job) const {
                 std::nullopt,          context_.options.limits.keep_images,
                 tiles_of(job),         job.awaits_the_store(),
                 is_on_workers(job),    job.image().is_for_the_store()};
-  if (holds_no_room(job)) tenant.image_bytes -= image_bytes(job);
+  if (!job.has_ended()) {
+    tenant.image_bytes -= image_bytes(job);
+    if (!holds_no_room(job)) tenant.image_bytes += room_taken_by(job.intended(), membership_);
+  }
   if (job.has_ended()) {
     tenant.kept_for = kept_for(job);
     if (tenant.kept_for == Duration{}) return std::nullopt;
@@ -209,8 +213,9 @@ std::optional<Tenant> Retention::tenant_of(const Job& job) const {
 }
 
 Tenant Retention::tenant_of(const pb::JobRecord& arriving) const {
-  return {arriving.artist(), arriving.film_bytes() + shots_.bytes_charged_to(arriving),
-          kLongestGuess, context_.options.limits.keep_images, arriving.tiles()};
+  return {arriving.artist(),
+          room_taken_by(arriving, membership_) + shots_.bytes_charged_to(arriving), kLongestGuess,
+          context_.options.limits.keep_images, arriving.tiles()};
 }
 
 void Retention::Census::add(const Tenant& tenant) {
@@ -287,7 +292,7 @@ void Retention::check_room_for(const pb::JobRecord& record,
                                const HeldScene* scene) const {
   check_fit(record, scene, membership_);
   const JobLimits& stated = context_.options.limits;
-  const uint64_t bytes = record.film_bytes() + shots_.bytes_wanted_by(record);
+  const uint64_t bytes = room_taken_by(record, membership_) + shots_.bytes_wanted_by(record);
   if (bytes > stated.image_bytes) {
     throw BadInput("the image and its shot would take about {}, and the farm keeps {} at most",
                    format_size(bytes), format_size(stated.image_bytes));
@@ -329,8 +334,9 @@ void Retention::check_disks_for(const pb::JobRecord& record, uint64_t bytes,
   uint64_t kept = 0;
   if (context_.store.exists()) {
     const auto old = jobs_.find(record.supersedes());
-    const bool takes_its_place = old != jobs_.end() && !old->second.is_ending() &&
-                                 record.film_bytes() <= old->second.record().film_bytes();
+    const bool takes_its_place =
+        old != jobs_.end() && !old->second.is_ending() &&
+        room_taken_by(record, membership_) <= room_taken_by(old->second.record(), membership_);
     if (backlogs.by_artist.contains(record.artist()) && !takes_its_place)
       own = backlogs.by_artist.at(record.artist());
     for (const auto& [number, job] : jobs_) {

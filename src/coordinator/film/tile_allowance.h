@@ -11,8 +11,9 @@ class TileAllowance {
  public:
   // Allows anything.
   TileAllowance() = default;
-  // The job may take that `share` of each disk's room.
-  TileAllowance(const Membership& membership, const pb::JobRecord& job, double share);
+  // One state of each of the `tiles` takes `bytes`, and they may have that `share` of each disk's
+  // room.
+  TileAllowance(const Membership& membership, uint64_t bytes, uint32_t tiles, double share);
 
   bool is_unlimited() const { return allowed_.empty(); }
   void take(WorkerNumber worker, uint32_t states) {

@@ -102,6 +102,7 @@ class Job : public RecordedJob {
   uint64_t paths_awaited() const;
   // Those of the training, which come before any of the frame's.
   uint64_t paths_to_train() const { return training_ ? training_->paths_left() : 0; }
+  bool has_training_tiles() const { return training_ && training_->has_tiles(); }
   // Rises with any work that would be kept if the job were stopped.
   double headway() const { return film().progress() + (training_ ? training_->progress() : 0); }
   bool is_tracing() const { return is_open() && stage().is_traced(); }

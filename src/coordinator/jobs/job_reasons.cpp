@@ -107,6 +107,8 @@ std::string Job::reason() const {
   const std::string& trouble = context_.store.trouble;
   if (context_.store.is_failing || (!trouble.empty() && stalls_.is_stalled()))
     return "it may be waiting for texture pages from the store, which is in trouble: " + trouble;
+  if (is_training() && training_->is_folding() && stalls_.is_stalled() && !stalls_.has_trouble())
+    return "its training is traced, and the workers are still adding that up into its light cache";
   const std::string stall = stalls_.reason();
   const std::string shortage = host().shortage();
   return stall + (stall.empty() || shortage.empty() ? "" : "; ") + shortage;

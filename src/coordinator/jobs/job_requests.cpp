@@ -2,6 +2,7 @@
 
 #include "base/sampling/sampler.h"
 #include "protocol/stages.h"
+#include "render/cache/light_cache.h"
 #include "render/film/film_range.h"
 #include "render/frame.h"
 #include "shading/shot/shot_json.h"
@@ -23,7 +24,11 @@ uint64_t film_bytes(const Shot& shot) {
 
 void note_sizes(const Shot& shot, pb::JobRecord& record) {
   record.set_film_bytes(film_bytes(shot));
-  if (uses_light_cache(shot)) record.set_training_bytes(film_bytes(training_shot(shot)));
+  if (!uses_light_cache(shot)) return;
+  const Shot training = training_shot(shot);
+  record.set_training_bytes(film_bytes(training));
+  record.set_light_cache_bytes(LightCache::most_bytes(training) +
+                               sizeof(uint64_t) * film_tiles(training.window()).count());
 }
 
 void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& record) {

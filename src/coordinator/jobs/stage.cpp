@@ -91,9 +91,11 @@ bool Stage::review_keepers(const StallWatch& stalls, double share) {
   if (now < next_mending_ || (!is_traced_ && !film_.is_started())) return changed;
 
   const pb::JobRecord& record = job_.record();
-  changed |= is_traced_ ? film_.mend(false, 0, TileAllowance(membership_, record, share))
-                        : film_.mend(job_.has_ended() || !film_.has_arrears(),
-                                     record.film_bytes() / max(record.tiles(), 1U));
+  const uint64_t bytes = shot_.is_training ? record.training_bytes() : record.film_bytes();
+  const uint32_t tiles = shot_.is_training ? film_tiles(shot_.window()).count() : record.tiles();
+  changed |= is_traced_
+                 ? film_.mend(false, 0, TileAllowance(membership_, bytes, tiles, share))
+                 : film_.mend(job_.has_ended() || !film_.has_arrears(), bytes / max(tiles, 1U));
   next_mending_ = film_.lacks_keepers() ? now + kRepairDelay : Instant::max();
   return changed;
 }

@@ -23,6 +23,9 @@ class Training {
   bool is_needed() const { return is_lost_ || !job_.intended().has_light_cache(); }
   bool is_traced() const { return stage_ && stage_->is_traced(); }
   bool has_begun() const { return stage_ || spent_at_ != 0; }
+  bool has_tiles() const { return stage_ && stage_->film().is_started(); }
+  // Whether all its tiles are there, and only the fold is left.
+  bool is_folding() const { return is_needed() && paths_left() == 0; }
   // Null until it is first traced or reported, and again once the frame has no use for its tiles.
   Stage* stage() { return stage_.get(); }
   const Stage* stage() const { return stage_.get(); }

@@ -49,7 +49,7 @@ bool Concessions::needs_the_draining(const Demand& demand, size_t step) const {
   };
   // While they stay, what it has written may be on their disks.
   const ImageBytes without =
-      context_.disks.keeps_the_draining() ? ImageBytes::whole(*demand.job) : demand.bytes;
+      context_.disks.keeps_the_draining() ? whole_bytes_of(*demand.job) : demand.bytes;
   const auto goes = [&](WorkerNumber one) { return membership_[one].is_unwanted(); };
   return std::ranges::any_of(membership_.up(), goes) &&
          prospect(measure(step, &Member::is_unwanted), without) <
@@ -61,7 +61,7 @@ bool Concessions::needs_the_draining(const Demand& demand, size_t step) const {
 size_t Concessions::least_step_for(const Demand& demand,
                                    std::span<const RoomSupply> supplies) const {
   const HeldScene& scene = demand.job->scene();
-  const ImageBytes whole = ImageBytes::whole(*demand.job);
+  const ImageBytes whole = whole_bytes_of(*demand.job);
   // Images may make way for its second copy. But a paused job's never do, nor any before its time.
   const bool waited_in_vain = step_ == kOneCopy
                                   ? demand.number() == job_

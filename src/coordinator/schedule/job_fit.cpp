@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "coordinator/common/room_apart.h"
+#include "coordinator/schedule/image_bytes.h"
 
 namespace ferry {
 namespace {
@@ -82,6 +83,12 @@ uint64_t room_when_empty(std::span<const WorkerNumber> workers, const Membership
          copies;
 }
 
+uint64_t room_taken_by(const pb::JobRecord& job, const Membership& membership) {
+  const uint64_t copies = clamp<size_t>(membership.known().size(), 1, membership.most_copies());
+  const ImageBytes bytes = ImageBytes::of(job);
+  return max(bytes.image, divide_up(bytes.most(copies), uint64_t{2}));
+}
+
 std::string why_it_can_never_run(const pb::JobRecord& job, const HeldScene* scene,
                                  const Membership& membership) {
   const std::vector<WorkerNumber> workers = known_workers(membership);
@@ -111,6 +118,13 @@ std::string why_it_can_never_run(const pb::JobRecord& job, const HeldScene* scen
         "{} "
         "if they had only its scene; render it in crops or with fewer layers, or add disks",
         format_size(2 * job.film_bytes()), format_size(bytes));
+  }
+  if (const uint64_t needed = 2 * room_taken_by(job, membership); needed > bytes) {
+    return fmt::format(
+        "with its light cache and the training of that, which is of the whole frame, each copy of "
+        "the image needs room for {}, and the workers' disks would hold {} if they had only its "
+        "scene; lower \"light_cache_paths\", use fewer light groups, or add disks",
+        format_size(needed), format_size(bytes));
   }
   return {};
 }

@@ -29,6 +29,10 @@ uint64_t most_tiles_of_any(std::vector<WorkerNumber> workers, const Membership& 
 // The bytes of one copy that their disks would hold if they were empty.
 uint64_t room_when_empty(std::span<const WorkerNumber> workers, const Membership& membership);
 
+// What an unfinished job is charged at admission, apart from its shot. It is in the bytes of a
+// finished image, each of which stands for two on the disks of each copy.
+uint64_t room_taken_by(const pb::JobRecord& job, const Membership& membership);
+
 // Why the job could not run even if all the workers that the farm knows were up, and had empty
 // disks. It is empty if the job could, or if the farm knows no worker.
 std::string why_it_can_never_run(const pb::JobRecord& job, const HeldScene* scene,

@@ -1,6 +1,7 @@
 #include "coordinator/schedule/job_room.h"
 
 #include "coordinator/schedule/job_fit.h"
+#include "shading/shot/light_cache_shot.h"
 
 namespace ferry {
 namespace {
@@ -53,7 +54,7 @@ std::vector<Demand> JobRoom::list_demands(const std::map<uint32_t, Job*>& jobs) 
   for (const auto& [number, job] : jobs) {
     if (!job->needs_tracing() || membership_.writable().empty()) continue;
     const bool is_able = std::ranges::binary_search(able_, number);
-    demands.push_back({job, ImageBytes::whole(*job), is_able, is_able || awaits_the_shelf(*job)});
+    demands.push_back({job, whole_bytes_of(*job), is_able, is_able || awaits_the_shelf(*job)});
   }
   return demands;
 }
@@ -61,18 +62,17 @@ std::vector<Demand> JobRoom::list_demands(const std::map<uint32_t, Job*>& jobs) 
 // It goes over the tiles, and so only if that may matter.
 void JobRoom::discount_written(std::vector<Demand>& demands, const RoomSupply& supply) const {
   uint64_t all = 0;
-  for (const Demand& demand : demands) all += demand.bytes.most;
+  for (const Demand& demand : demands) all += demand.bytes.most(supply.copies());
   if (all <= supply.spare()) return;
-  const uint64_t copies =
-      min<uint64_t>(membership_.spread_of_jobs().copies, membership_.writable().size());
   for (Demand& demand : demands) {
     const Job& job = *demand.job;
+    if (demand.bytes.training > 0)
+      demand.bytes.training =
+          demand.bytes.training * job.paths_to_train() / training_paths(job.shot());
     if (!job.film().is_started()) continue;
     const uint64_t missing = job.film().count_missing_copies() * job.record().film_bytes() /
-                             max(job.record().tiles(), 1U) / copies;
-    const uint64_t written = demand.bytes.least - min(demand.bytes.least, missing);
-    demand.bytes.least -= written;
-    demand.bytes.most -= written;
+                             max(job.record().tiles(), 1U) / supply.copies();
+    demand.bytes.image -= job.record().film_bytes() - min(job.record().film_bytes(), missing);
   }
 }
 
@@ -96,6 +96,7 @@ void JobRoom::pass_over_if_too_large(Demand& demand, const RoomSupply& supply,
 
 bool JobRoom::grant(std::vector<Demand>& demands, const RoomSupply& supply,
                     uint64_t most_tiles) const {
+  const uint64_t copies = supply.copies();
   std::vector<Demand*> line;
   // These are of the jobs that have begun, and could go on.
   size_t begun = 0;
@@ -109,14 +110,14 @@ bool JobRoom::grant(std::vector<Demand>& demands, const RoomSupply& supply,
     line.push_back(&demand);
     if (!goes_on(demand)) continue;
     ++begun;
-    owed += demand.bytes.least;
+    owed += demand.bytes.least(copies);
     tiles += demand.job->record().tiles();
   }
   uint64_t bytes = 0;
   std::vector<Demand*> granted;
   for (Demand* demand : line) {
     const bool joins_others = begun > 0 && !goes_on(*demand);
-    const uint64_t needed = bytes + demand->bytes.most + (joins_others ? owed : 0);
+    const uint64_t needed = bytes + demand->bytes.most(copies) + (joins_others ? owed : 0);
     demand->lacks_disk = granted.empty() && !joins_others ? !supply.fits_alone(demand->bytes)
                                                           : needed > supply.spare();
     if (demand->lacks_disk) {
@@ -131,10 +132,10 @@ bool JobRoom::grant(std::vector<Demand>& demands, const RoomSupply& supply,
           "the workers lack the memory to keep its tiles until other jobs have ended";
       continue;
     }
-    bytes += demand->bytes.most;
+    bytes += demand->bytes.most(copies);
     granted.push_back(demand);
     if (goes_on(*demand)) {
-      owed -= demand->bytes.least;
+      owed -= demand->bytes.least(copies);
     } else {
       ++begun;
       tiles += demand->job->record().tiles();
@@ -142,7 +143,7 @@ bool JobRoom::grant(std::vector<Demand>& demands, const RoomSupply& supply,
   }
   for (Demand* demand : granted) {
     demand->room.share =
-        static_cast<double>(demand->bytes.most + 1) / static_cast<double>(bytes + 1);
+        static_cast<double>(demand->bytes.most(copies) + 1) / static_cast<double>(bytes + 1);
   }
   return !granted.empty();
 }
@@ -163,7 +164,7 @@ const Demand* JobRoom::serve_the_first(std::vector<Demand>& demands) const {
       first != nullptr ? first : find([&](const Demand&) { return !disks.awaited.uploads; });
   const uint64_t copies =
       min<uint64_t>(membership_.spread_of_jobs().copies, membership_.writable().size());
-  disks.set_aside_for_the_first(holder != nullptr ? copies * holder->bytes.most : 0,
+  disks.set_aside_for_the_first(holder != nullptr ? copies * holder->bytes.most(copies) : 0,
                                 membership_.writable(), membership_.spread_of_jobs());
   if (first != nullptr) {
     disks.awaited.scene = first->job->host().id();

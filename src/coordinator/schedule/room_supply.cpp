@@ -2,6 +2,12 @@
 
 namespace ferry {
 
+ImageBytes whole_bytes_of(const Job& job) {
+  ImageBytes bytes = ImageBytes::of(job.intended());
+  bytes.training = job.paths_to_train() > 0 ? job.record().training_bytes() : 0;
+  return bytes;
+}
+
 RoomSupply::RoomSupply(const LeaderContext& context, DiskLedger::Workers workers, Spread spread)
     : has_a_store_(context.store.exists()),
       copies_(clamp<uint64_t>(workers.size(), 1, spread.copies)) {
@@ -20,7 +26,7 @@ RoomSupply::RoomSupply(const LeaderContext& context, DiskLedger::Workers workers
 std::string RoomSupply::why_too_large(ImageBytes image, const HeldScene& scene) const {
   if (scene.is_whole() && fits_alone(image)) return {};
   // Only the room for a second state may come out of the reserve.
-  uint64_t needed = copies_ * min(image.most, image.least + utmost_ - free_);
+  uint64_t needed = copies_ * min(image.most(copies_), image.least(copies_) + utmost_ - free_);
   uint64_t room = copies_ * attainable_;
   if (needed <= room && has_a_store_) {
     needed += scene.record().geometry_bytes();

@@ -1,20 +1,13 @@
 #pragma once
 
 #include "coordinator/jobs/job.h"
+#include "coordinator/schedule/image_bytes.h"
 
 namespace ferry {
 
-// The disk that one copy of a job's image may yet take.
-struct ImageBytes {
-  uint64_t least = 0;  // For one state of each tile.
-  uint64_t most = 0;   // For two.
-
-  static ImageBytes whole(const Job& job) {
-    // A training's tiles have one copy, and go when the frame begins.
-    const uint64_t training = job.paths_to_train() > 0 ? job.record().training_bytes() : 0;
-    return {job.record().film_bytes(), max(2 * job.record().film_bytes(), training)};
-  }
-};
+// All that an open job may write, as if it had written nothing of its present stage. A light cache
+// that is lost is trained again.
+ImageBytes whole_bytes_of(const Job& job);
 
 // A job that needs tracing, as JobRoom sees it in one review.
 struct Demand {
@@ -35,10 +28,13 @@ class RoomSupply {
  public:
   RoomSupply(const LeaderContext& context, DiskLedger::Workers workers, Spread spread);
 
+  uint64_t copies() const { return copies_; }
   uint64_t spare() const { return spare_; }
   // States are seldom as large as they are reckoned. So a job that has the disks to itself is tried
   // in less room than it may need, and before copies that have only been promised theirs.
-  bool fits_alone(ImageBytes image) const { return image.least <= free_ || image.most <= utmost_; }
+  bool fits_alone(ImageBytes image) const {
+    return image.least(copies_) <= free_ || image.most(copies_) <= utmost_;
+  }
   // Why it would not fit beside its scene even if all went that the farm may delete by itself, or
   // an empty string.
   std::string why_too_large(ImageBytes image, const HeldScene& scene) const;

@@ -17,7 +17,8 @@ Instant time_of(const std::map<Key, Instant>& times, const Key& key) {
 }  // namespace
 
 bool has_begun(const Job& job) {
-  return job.film().is_started() || (job.room().share > 0 && job.frame().was_ever_dealt());
+  return job.film().is_started() || job.has_training_tiles() ||
+         (job.room().share > 0 && job.frame().was_ever_dealt());
 }
 
 bool RoomTurns::is_in_its_turn(const Demand& demand, Instant now) const {
