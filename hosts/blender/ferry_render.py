@@ -151,7 +151,7 @@ class FerryEngine(bpy.types.RenderEngine):  # type: ignore[misc]
         shot["camera"] = _camera_of(scene) | {"pixel_aspect": settings.pixel_aspect_x / settings.pixel_aspect_y}
         if cycles := getattr(scene, "cycles", None):
             shot["camera"]["exposure"] = cycles.film_exposure
-        if not scene.world and all(thing.type != "LIGHT" for thing in _things_in(depsgraph)):
+        if not _has_sky(scene.world) and all(thing.type != "LIGHT" for thing in _things_in(depsgraph)):
             shot["lights"] = []  # Ferry would otherwise light it by itself.
         if settings.use_border:
             shares = numpy.array([settings.border_min_x, settings.border_min_y, settings.border_max_x, settings.border_max_y], numpy.float32)
@@ -270,18 +270,23 @@ def _export(scene: Any, view_layer: Any, stage: pathlib.Path) -> None:
 
 @contextlib.contextmanager
 def _muted_nodes_bypassed() -> Iterator[None]:
-    """The exporter takes no notice that a node is muted, so links go around each such node meanwhile."""
-    trees = [material.node_tree for material in bpy.data.materials if material.node_tree] + [group for group in bpy.data.node_groups if group.type == "SHADER"]
-    links = (link for tree in trees for link in tree.links if link.from_node.mute and link.is_valid and not link.is_muted)
-    detours = [(link.id_data, link.from_socket, link.to_socket, _source_of(link.to_socket), _bypass_to(link.from_socket)) for link in links]
+    """The exporter takes no notice of what is muted, so meanwhile links go around each such node, and each such link is cut."""
+
+    def restore(tree: Any, output: Any, reader: Any, is_muted: bool) -> None:
+        tree.links.new(output, reader).is_muted = is_muted
+
+    owners = (*bpy.data.materials, *bpy.data.worlds)
+    trees = [owner.node_tree for owner in owners if owner.node_tree] + [group for group in bpy.data.node_groups if group.type == "SHADER"]
+    links = (link for tree in trees for link in tree.links if link.is_valid and (link.from_node.mute or link.is_muted))
+    detours = [(link.id_data, link.from_socket, link.to_socket, link.is_muted, _source_of(link.to_socket), _gives_zero(link)) for link in links]
     with contextlib.ExitStack() as undo:
-        for tree, muted, reader, source, bypass in detours:
-            if bypass and not source and reader.type != "SHADER":  # Cycles then reads zero, and not the input's own value.
+        for tree, muted, reader, is_muted, source, gives_zero in detours:
+            if gives_zero:
                 zero = tree.nodes.new("ShaderNodeValue")
                 undo.callback(tree.nodes.remove, zero)
                 source = zero.outputs[0]
                 source.default_value = 0
-            undo.callback(tree.links.new, muted, reader)
+            undo.callback(restore, tree, muted, reader, is_muted)
             if source:
                 tree.links.new(source, reader)
             else:
@@ -356,7 +361,9 @@ def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
             yield "visibility", f"the ray visibility, holdout or shadow catching of {thing.name}"
     for material, uv_maps in _materials_in(depsgraph).items():
         yield from ((kind, f"the {what} the material {material.name}") for kind, what in dict.fromkeys(_omissions_of_material(material, uv_maps)))
-    for output in dict.fromkeys(link.from_socket for link in _links_of(scene.world)):
+    links = [link for link in _links_of(scene.world) if not link.to_node.mute]
+    yield from (("lights", f"the zero that the world's muted node {link.from_node.name} gives") for link in links if _gives_zero(link))
+    for output in dict.fromkeys(filter(None, (_source_of(link.to_socket) for link in links))):
         yield from (("lights", f"the world's {what}") for what in _omissions_of_sky(output))
     if (seen := getattr(scene.world, "cycles_visibility", None)) and not all(getattr(seen, ray, True) for ray in (*RAYS, "scatter")):
         yield "lights", "the world's ray visibility"
@@ -371,6 +378,12 @@ def _materials_in(depsgraph: Any) -> dict[Any, set[str]]:
     return materials
 
 
+def _has_sky(world: Any) -> bool:
+    if not (world and world.use_nodes and world.node_tree):
+        return bool(world)
+    return any(link.to_node.type == "OUTPUT_WORLD" and _source_of(link.to_socket) for link in world.node_tree.links)
+
+
 def _omissions_of_sky(output: Any) -> Iterator[str]:
     """Of a Mapping the exporter takes only the rotation."""
     node = output.node
@@ -379,9 +392,11 @@ def _omissions_of_sky(output: Any) -> Iterator[str]:
     elif node.type == "TEX_COORD" and output.name != "Generated":
         yield f"output {output.name} of the node {node.name}"
     elif node.type == "MAPPING":
-        moves = node.inputs["Location"].enabled and any(node.inputs["Location"].default_value)
+        moves = node.vector_type == "POINT" and any(node.inputs["Location"].default_value)  # A vector has no such input.
         if node.vector_type == "TEXTURE" or moves or tuple(node.inputs["Scale"].default_value) != (1, 1, 1):
             yield f"type, location or scale of the node {node.name}"
+        elif not _source_of(node.inputs["Vector"]):
+            yield f"fixed vector of the node {node.name}"
     else:
         yield from (f"{setting} of the node {node.name}" for setting in _lost_settings_of(output, set()))
 
@@ -483,6 +498,12 @@ def _source_of(socket: Any) -> Any:
 def _bypass_to(output: Any) -> Any:
     """The input that a muted node passes to this output, or None."""
     return next((link.from_socket for link in output.node.internal_links if link.to_socket == output), None)
+
+
+def _gives_zero(link: Any) -> bool:
+    """If a muted node passes on an input that has no link, Cycles reads zero, and not the reader's own value."""
+    is_bypassed = link.from_node.mute and not link.is_muted and _bypass_to(link.from_socket)
+    return bool(is_bypassed and link.to_socket.type != "SHADER" and not _source_of(link.to_socket))
 
 
 def _outputs_feeding(socket: Any) -> Iterator[Any]:

@@ -259,6 +259,60 @@ class Addon(FarmTest):
             """)
         numpy.testing.assert_array_equal(*(read_exr(self.folder / name).rgb for name in ("plain.exr", "muted.exr")))
 
+    def sky(self, code):
+        """The world has a turned panorama, whose nodes are `place`, `mapping`, `image` and `background`."""
+        return self.blender(textwrap.dedent("""
+            scene.ferry.samples = 2
+            tree = scene.world.node_tree
+            place, mapping, image = (tree.nodes.new(f"ShaderNode{kind}") for kind in ("TexCoord", "Mapping", "TexEnvironment"))
+            background, mapping.inputs["Rotation"].default_value = tree.nodes["Background"], (0, 0, 2)
+            image.image = next(node.image for node in bpy.data.objects["Plane"].data.materials[0].node_tree.nodes if node.type == "TEX_IMAGE")
+            for output, reader in ((place, mapping), (mapping, image), (image, background)):
+                tree.links.new(output.outputs[0], reader.inputs[0])
+            """) + textwrap.dedent(code))
+
+    def test_a_sky_may_be_mapped_as_a_vector(self):
+        self.sky("""
+            for kind in ("POINT", "VECTOR"):
+                mapping.vector_type = kind
+                render(kind)
+            """)
+        numpy.testing.assert_array_equal(*(read_exr(self.folder / f"{kind}.exr").rgb for kind in ("POINT", "VECTOR")))
+
+    def test_what_is_muted_in_the_world_has_no_effect_and_stays_muted(self):
+        said = self.sky("""
+            def muted(name, thing, key):
+                setattr(thing, key, True)
+                before = {(link.from_socket, link.to_socket, link.is_muted) for link in tree.links}
+                render(name)
+                assert before == {(link.from_socket, link.to_socket, link.is_muted) for link in tree.links}
+
+            render("turned")
+            muted("unturned", mapping, "mute")
+            muted("no_image", image, "mute")
+            image.mute = False
+            muted("no_link", background.inputs[0].links[0], "is_muted")
+            tree.links.remove(background.inputs[0].links[0])
+            render("plain")
+            for thing in scene.objects:
+                thing.hide_render = thing.type == "LIGHT"
+                for slot in thing.material_slots:
+                    slot.material = None
+            muted("dark", background, "mute")
+
+            import ferry_render
+            background.mute, mapping.mute, place.mute, idle = False, False, True, tree.nodes.new("ShaderNodeMath")
+            idle.mute = True
+            tree.links.new(idle.outputs[0], background.inputs["Strength"])
+            print(*ferry_render._omissions_of(bpy.context.evaluated_depsgraph_get()))
+            """)
+        seen = {name: read_exr(self.folder / f"{name}.exr").rgb.tobytes() for name in ("turned", "unturned", "no_image", "no_link", "plain")}
+        self.assertEqual({seen["no_image"], seen["no_link"]}, {seen["plain"]})
+        self.assertEqual(len(set(seen.values())), 3)
+        self.assertEqual(read_exr(self.folder / "dark.exr").rgb.max(), 0)
+        self.assertIn("muted node Math", said)
+        self.assertIn("fixed vector of the node Mapping", said)
+
     def test_a_windows_render_shows_previews_and_a_stop_cancels_its_job(self):
         """The wheel has no window, so a thread and an engine's other methods stand in for those of one."""
         self.blender("""
