@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "base/system/loader_pages.h"
 #include "base/system/notes.h"
 #include "base/units.h"
@@ -30,17 +32,21 @@ std::string full_path_of(const PushOrder& order) {
 }
 
 // Farms keep a hash of this with each name, so its form must stay. What is allowed is no part of
-// it, nor are the layers that are baked.
+// it.
 std::string describe(const ImportOptions& import) {
   const auto& [frame, shutter, variants, camera, animation, frames_per_second, allowed,
                needs_vectors, forgoes_vectors, versions, passes, settings, layers, mattes_of_shot] =
       import;
-  return fmt::format("{}\n{}\n{}\n{}\n{}\nfalse{}{}{}", frame ? fmt::to_string(*frame) : "",
-                     fmt::join(variants, "\n"), camera, animation, frames_per_second,
-                     shutter ? fmt::format("\n{}", *shutter) : "", needs_vectors ? "\nvectors" : "",
-                     passes.empty() && settings.empty()
-                         ? ""
-                         : fmt::format("\n{}\n{}", fmt::join(passes, " "), settings));
+  return fmt::format(
+      "{}\n{}\n{}\n{}\n{}\nfalse{}{}{}{}", frame ? fmt::to_string(*frame) : "",
+      fmt::join(variants, "\n"), camera, animation, frames_per_second,
+      shutter ? fmt::format("\n{}", *shutter) : "", needs_vectors ? "\nvectors" : "",
+      passes.empty() && settings.empty()
+          ? ""
+          : fmt::format("\n{}\n{}", fmt::join(passes, " "), settings),
+      layers.empty()
+          ? ""
+          : fmt::format("\nlayers {}", fmt::join(std::set(layers.begin(), layers.end()), ",")));
 }
 
 // A file that is read with other options is another source. A folder is the same at every frame.

@@ -27,7 +27,8 @@ std::string Pass::in(std::string path) const {
     if (products_->empty()) {
       throw BadInput(
           "{}: {} has no product with a productName, or has a deep one that is not named "
-          "NAME.deep.exr; name the file yourself",
+          "NAME.deep.exr beside NAME.exr; name the file yourself, or let a deep one have that name "
+          "with --allow deep-images",
           path, whose);
     }
     if (products_->size() > 1) {

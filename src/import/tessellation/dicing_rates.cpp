@@ -28,6 +28,22 @@ constexpr double kMostComputedTurn = 4 * kMostTurn;
 
 double length_of(Vec2f v) { return length(Vec3d{v.x, v.y, 0}); }
 
+// A texture or a primvar that slides along a straight line strays too. Returns by what share of the
+// line, at a point that is so far `along` it.
+double greatest_slide(const PatchPoint& start, const PatchPoint& point, const PatchPoint& end,
+                      double along) {
+  const auto slide = [&](Vec2f from, Vec2f value, Vec2f to) {
+    const Vec2f chord = to - from;
+    if (chord == Vec2f{}) return 0.0;
+    return min(length_of(value - from - chord * to_float(along)) / length_of(chord), 1.0);
+  };
+  double most = max(slide(start.uv, point.uv, end.uv),
+                    slide(start.second_uv, point.second_uv, end.second_uv));
+  for (size_t pair = 0; pair < point.primvars.size(); ++pair)
+    most = max(most, slide(start.primvars[pair], point.primvars[pair], end.primvars[pair]));
+  return most;
+}
+
 int rounded_up(double segments, int most) {
   // An edge that is a whole number of segments long must not gain one from a rounding error.
   return static_cast<int>(clamp<double>(std::ceil(segments - 1e-3), 1, most));
@@ -93,7 +109,6 @@ double DicingRates::segments(const Displacement& displacement, double length, Ve
 double DicingRates::segments_for_curvature(const Line& line) const {
   const PatchPoint& start = line.front();
   const Vec3d chord = line.back().position - start.position;
-  const Vec2f uv_chord = line.back().uv - start.uv;
   double arc = 0;
   double turn = 0;  // As if all of the line turned like its sharpest part.
   double whole_turn = 0;
@@ -109,10 +124,7 @@ double DicingRates::segments_for_curvature(const Line& line) const {
     const Vec3d offset = line[i].position - start.position;
     const double along = clamp(dot(offset, chord) / length_squared(chord), 0.0, 1.0);
     bulge = max(bulge, length(offset - chord * along));
-    // A texture that slides along a straight line strays too.
-    if (uv_chord == Vec2f{}) continue;
-    const double slide = length_of(line[i].uv - start.uv - uv_chord * to_float(along));
-    stray = max(stray, min(slide / length_of(uv_chord), 1.0) * length(chord));
+    stray = max(stray, greatest_slide(start, line[i], line.back(), along) * length(chord));
   }
   const double for_the_mesh =
       min(max(std::sqrt(max(stray, bulge) / (kMostStray * size_)), turn / kMostTurn),

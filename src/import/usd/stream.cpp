@@ -110,7 +110,10 @@ class StreamReader {
                           .roster = roster_,
                           .units = fields["units"].integer_or(0),
                           .units_read = fields["units_read"].integer_or(0)};
-    for (const Json& name : own["products"].elements()) imported.products.push_back(name.text());
+    if (!own["renames_a_deep_product"].boolean_or(false) ||
+        warnings_.allows(Unsupported::kDeepImages, "")) {
+      for (const Json& name : own["products"].elements()) imported.products.push_back(name.text());
+    }
     blaming(record.place(),
             [&] { light_shapes_.give_to(imported.shot, own["light_shapes"], warnings_); });
     imported.shot.source_choices.assign(stand_ins_.begin(), stand_ins_.end());

@@ -239,6 +239,13 @@ class Names(LibraryTest):
         self.assertNotEqual(self.status(job)["scene"], pushed)
         self.assertEqual(self.id_of("city"), pushed)
 
+    def test_a_plain_submit_leaves_the_name_with_what_was_pushed_with_layers(self):
+        self.wheel_python("usd")
+        self.write("city.usda", '#usda 1.0\ndef Cube "box" {\n}\n')
+        pushed = self.ferry("push", "city.usda", "--bake-layers", "uv").stdout.split()[-1]
+        self.assertNotEqual(self.status(self.detach("city.usda", *TINY))["scene"], pushed)
+        self.assertEqual(self.id_of("city"), pushed)
+
     def test_a_shot_with_another_shutter_leaves_the_name_with_what_was_pushed(self):
         self.wheel_python("usd")
         move = 'double3 xformOp:translate.timeSamples = {0: (0, 0, 0), 1: (1, 0, 0)}\ntoken[] xformOpOrder = ["xformOp:translate"]'

@@ -58,6 +58,8 @@ class Patterns(UsdTest):
             (1 / COLOR, "out", node("reciprocal", GIVEN)),
             (numpy.exp(COLOR), "out", node("exp", GIVEN)),
             (COLOR**OTHER, "out", node("pow", "color3f base = (0.6, 0.3, 0.1)", "color3f exponent = (0.5, 0.2, 0.4)")),
+            (COLOR**2, "out", node("pow", "color3f base <- minus.out", "color3f exponent = (2, 2, 2)"), node("negate", GIVEN, name="minus")),
+            (COLOR**3, "out", node("negate", "color3f input <- cube.out"), node("pow", "color3f base = (-0.6, -0.3, -0.1)", "color3f exponent = (3, 3, 3)", name="cube")),
             ((0.5, 0.3, 0.2), "out", node("clamp", GIVEN, "float min = 0.2", "float max = 0.5", "color3f max_color = (0, 0, 0)")),
             ((0.6, 0.2, 0.1), "out", node("clamp", GIVEN, 'token mode = "color"', "color3f max_color = (1, 0.2, 1)")),
             (2 + 5 * (COLOR - 0.2), "out", node("range", GIVEN, "float input_min = 0.2", "float input_max = 0.4", "float output_min = 2", "float output_max = 3", "float gain = 0.5")),

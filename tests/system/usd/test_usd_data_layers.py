@@ -10,7 +10,7 @@ from test_usd_camera import settings
 from test_usd_memos import MemoTest
 from test_usd_outputs import product
 from test_usd_variables import CLOSEST, CRYPTOMATTE, HUSK, VariablesTest, variable
-from usd_stages import PIXELS, UsdTest, at, bound, cell, colored, glowing, material, prim, shader, square
+from usd_stages import BINDS, PIXELS, UsdTest, at, bound, cell, colored, glowing, material, prim, shader, square
 from usd_volumes import box, smoke, volume
 
 MATTES = {"cryptomatte": "Object", "cryptomatte_material": "Material", "cryptomatte_asset": "Asset", "cryptomatte_instance": "Instance"}
@@ -146,6 +146,37 @@ class Primvars(UsdTest):
         image = self.with_layers(room()[1], many, *prims, ball, layers="uv,primvar:wear:dirt")
         self.assert_row(image["wear_dirt.X"], [1, 40, 3, 5, 6, 8])
         self.assertGreater(cell(image["uv.V"], 5, 0), 0)
+
+    def test_a_shape_has_its_own_uv_whatever_set_its_material_reads(self):
+        self.image("map.png", [[(255, 0, 0), (0, 255, 0)], [(0, 0, 255), (99, 99, 99)]])
+        points = "point3f[] points = [(2.5, 0.5, 0), (3.5, 0.5, 0)]\nfloat[] widths = [0.9, 0.9]"
+        kinds = {"Sphere": ("double radius = 0.45", at(0.5, 0.5)), "Cube": ("double size = 0.9", at(1.5, 0.5)), "Points": (points,)}
+        shapes = [prim(kind, kind, *body, bound("/painted"), "float3[] primvars:rest = [(1, 2, 3)]" if kind != "Points" else 'float3[] primvars:rest = [(1, 2, 3), (4, 5, 6)] (interpolation = "vertex")', metadata=BINDS) for kind, body in kinds.items()]
+
+        def uv_with(name, layers):
+            nodes = [shader("map", "UsdUVTexture", "asset file = @map.png@", "float2 st <- uv.result"), shader("uv", "UsdPrimvarReader_float2", f'string varname = "{name}"')]
+            painted = material("painted", "UsdPreviewSurface", "color3f diffuseColor <- map.rgb", nodes=nodes)
+            return layer(self.with_layers(painted, *shapes, layers=layers, spp=4), "uv", "UV")
+
+        expected = uv_with("st", "uv")
+        self.assertTrue(all(cell(expected, x, 0).min() > 0 for x in range(4)))
+        for layers in ("uv", "uv,rest"):  # With more primvars, the set is in a table.
+            numpy.testing.assert_allclose(uv_with("map1", layers), expected, atol=1e-3)
+
+    def test_a_subdivision_surface_is_cut_finely_enough_for_all_its_primvars(self):
+        points = [(x, y, 0) for y in range(5) for x in range(5)]
+        corners = [5 * y + x + step for y in range(4) for x in range(4) for step in (0, 1, 6, 5)]
+        faces = f"point3f[] points = {points}\nint[] faceVertexCounts = {[4] * 16}\nint[] faceVertexIndices = {corners}"
+        uv = f'texCoord2f[] primvars:st = {[(x / 4, y / 4) for x, y, _ in points]} (interpolation = "vertex")'
+        for spot in ((1, 1, 1), (0, 0, 1)):  # Without uv, blue is in the second slot.
+            colors = f'color3f[] primvars:displayColor = {[spot if point == (2, 2, 0) else (0, 0, 0) for point in points]} (interpolation = "vertex")'
+            sheet = prim("Mesh", "sheet", faces, colors, uv)
+            plain = self.render(self.stage(sheet), aovs=["albedo"], spp=64)["albedo.B"]
+            if spot[0]:
+                expected = plain
+            numpy.testing.assert_allclose(plain, expected, atol=0.01)
+            numpy.testing.assert_allclose(self.render(self.stage(sheet), "--bake-layers", "uv", aovs=["albedo"], spp=64)["albedo.B"], expected, atol=0.01)
+        self.assertGreater(expected.max(), 0.4)
 
     def test_a_rest_position_stays_on_a_mesh_that_deforms(self):
         poses = "point3f[] points.timeSamples = {0: [(0, 0, 0), (1, 0, 0), (1, 1, 0), (0, 1, 0)], 1: [(2, 0, 5), (3, 0, 5), (3, 1, 5), (2, 1, 5)]}"

@@ -52,3 +52,13 @@ class DeepProducts(CameraTest):
             (self.folder / "smoke.deep.exr").unlink()
         for flat in (None, [named("smoke.exr")]):
             self.assert_fails(["render", self.with_products(flat, [DEEP, named("other.exr")], card(9)), "-o", "<product>"], "NAME.deep.exr")
+
+    def test_a_deep_product_that_is_allowed_never_stops_the_flat_one(self):
+        small = "--spp", 1, "--resolution", "8x8", "-o", "<product>"
+        wishes = named("flat_deep.exr"), named("deep/flat.deep.exr"), "uniform int2 resolution = (24, 8)", "int driver:parameters:OpenEXR:unheard_of = 1"
+        for wish in wishes:
+            with self.subTest(wish):
+                stage = self.with_products([named("flat.exr")], [DEEP, wish], card(9))
+                self.assert_fails(["render", stage, *small], "deep-images")
+                self.ferry("render", stage, *small, "--allow", "deep-images")
+                (self.folder / "flat.exr").unlink()

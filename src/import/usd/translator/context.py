@@ -38,6 +38,7 @@ class Context:
         self.waiting_refusals: list[tuple[str, Refusal]] = []
         self._read: set[Sdf.Path] | None = None
         self._refuses = True
+        self._only_kind = ""
 
     @property
     def findings(self) -> Findings:
@@ -64,6 +65,12 @@ class Context:
         """For what is not in the picture, and so is never refused."""
         other = copy.copy(self)
         other._refuses = False
+        return other
+
+    def refusing_as(self, kind: str) -> "Context":
+        """For a thing that one kind allows, whatever is wrong with it."""
+        other = copy.copy(self)
+        other._only_kind = kind
         return other
 
     def value(self, attribute, default=None):
@@ -111,7 +118,7 @@ class Context:
 
     def unsupported(self, prim: Usd.Prim, kind: str, text: str, name: str = "") -> None:
         if self._refuses:
-            self.stream.unsupported(prim.GetPath(), kind, text, name)
+            self.stream.unsupported(prim.GetPath(), self._only_kind or kind, text, name)
 
     def refuse_if_stage_has(self, subject: str, refusal: Refusal) -> None:
         """For a control that acts on other prims, which the walk may not have met yet."""

@@ -119,6 +119,7 @@ def _write_shots(world: World, passes: list[Pass]) -> None:
             "light_shapes": shapes,
             "light_paths": settings.light_paths,
             "products": settings.product_names(),
+            "renames_a_deep_product": settings.renames_a_deep_product(),
             "has_camera": framing.has_camera,
             "is_dark_on_purpose": has_lighting or "default" not in settings.purposes,
         }

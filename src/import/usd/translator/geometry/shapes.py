@@ -98,7 +98,7 @@ SHAPES = {
 
 
 def read_shape(context, primvars, prim, scope, look):
-    """An image is wrapped around a shape that has no uv of its own."""
+    """The shape's own uv stand for any set that its prim lacks."""
     fields = SHAPES[type_of(prim)](lambda name: context.get(prim, name))
     faces = Faces(context, prim, len(fields["points"]), fields["face_sizes"], fields["face_points"])
 
@@ -109,6 +109,7 @@ def read_shape(context, primvars, prim, scope, look):
             return context.unsupported(prim, "primvars", text)
         return faces.fit(own, 2)
 
-    fields |= {field: own for field, own in zip(UV_FIELDS, map(fitted, look.slots.direct)) if own}
-    fields["primvars"] = [fitted(slot) or {} for slot in look.slots.tabled]
+    direct, tabled = ([fitted(slot) or (fields["uvs"] if isinstance(slot, str) else {}) for slot in slots] for slots in (look.slots.direct, look.slots.tabled))
+    fields |= {field: own for field, own in zip(UV_FIELDS, direct) if own}
+    fields["primvars"] = tabled
     return fields

@@ -26,7 +26,8 @@ class Spheres:
     centres: numpy.ndarray
     radii: numpy.ndarray
     # By a record's field, or else by their place among its `primvars`.
-    uvs: dict  # A sphere has one uv all over. Without it, an image is wrapped around.
+    uvs: dict  # A sphere has one uv all over.
+    wrapped: tuple  # The sets that the prim lacks, for which a sphere has its own uv.
     keeps_radius: bool  # Whether scaling a sphere would change its look.
     motion: Motion | None = None  # Of the centres and radii of all the prim's spheres,
     members: numpy.ndarray | None = None  # among which these have those numbers.
@@ -52,8 +53,7 @@ class Spheres:
     def prototype(self):
         """Of a variation. Its radius is one, unless it must keep its own."""
         fields = sphere(float(self.radii[0]) if self.keeps_radius else 1)
-        count = len(fields["points"])
-        return fields | self.some(slice(1))._uv_fields(count)
+        return fields | self.some(slice(1))._uv_fields(fields)
 
     def transforms(self, is_carried):
         """In batches, of the copies of that prototype."""
@@ -97,17 +97,18 @@ class Spheres:
                 "face_sizes": numpy.tile(one["face_sizes"], count),
                 "face_points": (firsts + one["face_points"]).ravel(),
                 **{field: {"values": numpy.tile(one[field]["values"], (count, 1))} for field in ("normals", "uvs")},
-                **some._uv_fields(len(offsets)),
+                **some._uv_fields(one),
             }
 
-    def _uv_fields(self, points_of_each):
-        fields = {field: {"values": uvs.repeat(points_of_each, 0)} for field, uvs in self.uvs.items()}
-        return {"primvars": [fields.pop(field) for field in self.uvs if field not in UV_FIELDS]} | fields
+    def _uv_fields(self, one):
+        fields = {field: {"values": uvs.repeat(len(one["points"]), 0)} for field, uvs in self.uvs.items()}
+        fields |= {field: {"values": numpy.tile(one["uvs"]["values"], (len(self.centres), 1))} for field in self.wrapped}
+        return {"primvars": [fields.pop(place) for place in sorted(fields.keys() - UV_FIELDS)]} | fields
 
     def some(self, chosen):
         uvs = {field: values[chosen] for field, values in self.uvs.items()}
         members = self.members[chosen] if self.motion else None
-        return Spheres(self.centres[chosen], self.radii[chosen], uvs, self.keeps_radius, self.motion, members)
+        return Spheres(self.centres[chosen], self.radii[chosen], uvs, self.wrapped, self.keeps_radius, self.motion, members)
 
 
 def read_spheres(context, primvars, prim, scope, look):
@@ -116,21 +117,24 @@ def read_spheres(context, primvars, prim, scope, look):
         return centres, numpy.broadcast_to(radii, len(centres))
 
     centres, radii = form_of(context)
-    uvs = dict.fromkeys(range(len(look.slots.tabled)), numpy.broadcast_to(numpy.float32(0), (len(centres), 2)))
+    zeros = numpy.broadcast_to(numpy.float32(0), (len(centres), 2))
+    uvs = {place: zeros for place, slot in enumerate(look.slots.tabled) if not isinstance(slot, str)}
+    slots = [*zip(UV_FIELDS, look.slots.direct), *enumerate(look.slots.tabled)]
     keeps_radius = look.is_displaced or (look.reads_object_space and prim.IsA(UsdGeom.Sphere))
-    for field, slot in [*zip(UV_FIELDS, look.slots.direct), *enumerate(look.slots.tabled)]:
+    for field, slot in slots:
         if not (primvar := primvars.of_slot(prim, slot, scope, has_default_uvs=True)):
             continue
         if primvar.count in (1, len(centres)):
             uvs[field] = numpy.broadcast_to(primvar.flattened().values, (len(centres), 2))
         else:
             context.unsupported(prim, "primvars", "primvars that do not fit its spheres are ignored")
+    wrapped = tuple(field for field, slot in slots if isinstance(slot, str) and field not in uvs)
     if not (motion := change_of_form(context, prim, scope, form_of)):
-        return Spheres(centres, radii, uvs, keeps_radius)
+        return Spheres(centres, radii, uvs, wrapped, keeps_radius)
     # Every batch asks for the same few times.
     kept = functools.lru_cache(max(context.request.memory // (8 * centres.nbytes + 1), 8))(motion.at)
     times = shutter_of(context, scope).telling_times(motion.corners) if keeps_radius and not context.shutter().drifts else ()
-    spheres = Spheres(centres, radii, uvs, keeps_radius, dataclasses.replace(motion, at=kept), numpy.arange(len(centres)))
+    spheres = Spheres(centres, radii, uvs, wrapped, keeps_radius, dataclasses.replace(motion, at=kept), numpy.arange(len(centres)))
     if not any((abs(kept(time)[1] - radii) > TOO_FAR * abs(radii)).any() for time in times):
         return spheres
     if spheres.segments == SEGMENTS and not (look.reads_object_space and prim.IsA(UsdGeom.Points)):

@@ -16,7 +16,7 @@ from shading.arnold import component
 from shading.color_spaces import space_of, to_rec709
 from shading.library.colors import from_hsv, to_hsv
 from shading.library.geometry import DEFAULT_UV, texture_coordinates
-from shading.library.maths import absolute, fractional, smooth
+from shading.library.maths import absolute, fractional, power, smooth
 from shading.network import Link, Shader
 from shading.nodes import LANES
 from shading.parameters import Value
@@ -187,7 +187,7 @@ READERS: dict[str, Read] = {
     "complement": _unary(lambda value: subtract(1, value), 1),
     "reciprocal": _unary(lambda value: divide(1, value), 1),
     "exp": _unary(lambda value: apply("exp", value)),
-    "pow": lambda shader: apply("power", shader.input("base", math.e), shader.input("exponent", 0)),
+    "pow": lambda shader: power(shader.input("base", math.e), shader.input("exponent", 0)),
     "clamp": _clamp,
     "range": _range,
     "mix_rgba": _mix,

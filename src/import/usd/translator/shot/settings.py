@@ -6,6 +6,7 @@ from collections.abc import Collection
 from pxr import Sdf, Usd, UsdRender
 
 from composition.targets import load_targets
+from context import Context
 from controls.idle import SETTINGS
 from controls.unread import refuse_own_controls
 from shading.color_spaces import ACESCG, LINEAR, Space, named_space
@@ -59,7 +60,7 @@ class RenderSettings:
             self._read.add(self._settings.GetPath().AppendProperty("ri:integrator"))  # A relationship is not recorded.
         deep = [product for product in self._products if is_deep(context, product)]
         for product in deep:
-            refuse_deep_colors(context, product, self._active_targets_of(product, "orderedVars"))
+            refuse_deep_colors(context, product, self._active_targets_of(product, "orderedVars", "deep-images"))
         aovs = self._aovs([product for product in self._products if product not in deep]) + (["deep"] if deep else [])
         self.has_vectors = "motion" in aovs or "closest_motion" in aovs
         self._keys = effort | {"aovs": aovs, "planar_depth": "depth" in aovs or "closest_depth" in aovs}
@@ -77,10 +78,12 @@ class RenderSettings:
         return {"includedPurposes": sorted(self.purposes), "materialBindingPurposes": self.binding_purposes, "colour space": self._space == ACESCG}
 
     def product_names(self) -> list[str]:
-        """Of the flat image. There are none if a deep product asks for a name that cannot lie beside it."""
-        names = {product: name for product in self._products if (name := name_of_product(self._context, product))}
-        flat = [flat_name_of(name) if is_deep(self._context, product) else name for product, name in names.items()]
-        return list(dict.fromkeys(flat)) if all(flat) else []
+        """Of the flat image. If no flat product has a name, they are those beside which the deep ones would lie."""
+        return list(dict.fromkeys(self._names(deep=False) or filter(None, map(flat_name_of, self._names(deep=True)))))
+
+    def renames_a_deep_product(self) -> bool:
+        """Whether one would not get its own name, if the flat image had its product's."""
+        return not set(map(flat_name_of, self._names(deep=True))) <= set(self.product_names())
 
     def or_those_at(self, path):
         """For a stage whose settings may be in a payload, where they are met too late to choose what is drawn."""
@@ -112,7 +115,8 @@ class RenderSettings:
 
     def check_controls(self) -> None:
         for product in self._products:
-            check_options(self._context, product, self._read | check_file_options(self._context, product, self._space, self._read))
+            context = self._context_of(product)
+            check_options(context, product, self._read | check_file_options(context, product, self._space, self._read))
         if self._settings:
             check_options(self._context, self._settings, self._read)
 
@@ -161,6 +165,14 @@ class RenderSettings:
         products = self._active_targets_of(self._settings, "products") if self._settings else []
         return sorted(products, key=lambda product: is_deep(self._context, product))
 
+    def _names(self, deep: bool) -> list[str]:
+        products = (product for product in self._products if is_deep(self._context, product) == deep)
+        return [name for product in products if (name := name_of_product(self._context, product))]
+
+    def _context_of(self, product: Usd.Prim) -> Context:
+        context: Context = self._context
+        return context.refusing_as("deep-images") if is_deep(context, product) else context
+
     def _shares_the_frame(self, product: Usd.Prim) -> bool:
         own = [product, self._settings]
         differing = [name for name in OF_THE_FRAME if self._value_of(name, own) != self.get(name)]
@@ -168,7 +180,7 @@ class RenderSettings:
             differing.insert(0, "camera")
         if differing:
             text = f"it needs a render of its own, with another {' and '.join(differing)} than the first product's"
-            self._context.cannot_read(product, text, "outputs")
+            self._context_of(product).cannot_read(product, text, "outputs")
         return not differing
 
     def _aovs(self, products: list[Usd.Prim]) -> list[str]:
@@ -189,10 +201,10 @@ class RenderSettings:
         names = (layer.name for layer in layers.values() if layer.expression is None)
         return [name for name in dict.fromkeys(names) if name not in ALWAYS_THERE]
 
-    def _active_targets_of(self, prim: Usd.Prim, name: str) -> list[Usd.Prim]:
+    def _active_targets_of(self, prim: Usd.Prim, name: str, kind: str = "outputs") -> list[Usd.Prim]:
         targets = {path: self._keep(path) for path in self._targets_of(prim, name)}
         for path in (path for path, target in targets.items() if not target):
-            self._context.stream.unsupported(path, "outputs", f"it is among the {name}, but does not exist")
+            self._context.stream.unsupported(path, kind, f"it is among the {name}, but does not exist")
         return [target for target in targets.values() if target and target.IsActive()]
 
     def _targets_of(self, prim, name):

@@ -44,7 +44,7 @@ def smooth(share: Value) -> Value:
     return multiply(multiply(share, share), subtract(3, multiply(share, 2)))
 
 
-def _power(base: Value, exponent: Value) -> Value:
+def power(base: Value, exponent: Value) -> Value:
     """A base below zero has a power only if the exponent is a constant, and whole."""
     above = apply("power", base, exponent)
     if values.is_node(exponent):
@@ -124,7 +124,7 @@ NODES: dict[str, Read] = {
     "multiply": _product,
     "divide": binary(divide, 1),
     "modulo": binary(modulo, 1),
-    "power": binary(_power, 1),
+    "power": binary(power, 1),
     **dict.fromkeys(("min", "and", "logical_and"), binary(lambda a, b: apply("min", a, b))),
     **dict.fromkeys(("max", "or", "logical_or"), binary(lambda a, b: apply("max", a, b))),
     **dict.fromkeys(("not", "logical_not"), unary(lambda value: subtract(1, value))),
