@@ -35,7 +35,7 @@ Only the last was built. The figures of the others are computed.
 A call names some tiles, a shard and a first place, and its answer depends on nothing else. So there is no state to recover, and a fold that fails is just ordered again. The calls follow rows and columns of the grid, whose
 links exist already. Sparse cells are dropped by the shard's owner, so the maker takes in only about twice the table.
 
-**Memory.** Cells stay encoded while they are merged, at about 30 bytes each in place of 120. Any list ends at the place where it fills its room, and the maker then asks for the rest. That needs no estimate of the number of cells.
+**Memory** ([linear-fold](linear-fold.md) has what a keeper does when its cells do not fit). Cells stay encoded while they are merged, at about 30 bytes each in place of 120. Any list ends at the place where it fills its room, and the maker then asks for the rest. That needs no estimate of the number of cells.
 Shards go by remainders and pages by ranges. If shards were ranges too, a small keeper would have to read its tiles again for each shard.
 
 ## The table is not precious

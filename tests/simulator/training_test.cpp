@@ -115,7 +115,9 @@ TEST_F(RoomToTrain, AcceptedTrainingsKeepTheirRoomAndEnd) {
     accepted.push_back(number);
   }
   ASSERT_THAT(accepted.size(), ::testing::AnyOf(1, 2)) << "each takes 16 MB of the 40";
-  EXPECT_EQ(offer(frame(8)).status(), pb::ApiResponse::REFUSED_FOR_NOW);
+  const pb::ApiResponse refusal = offer(frame(8));
+  EXPECT_EQ(refusal.status(), pb::ApiResponse::REFUSED_FOR_NOW);
+  EXPECT_LE(refusal.retry_after_seconds(), 60) << "the room is not kept for as long as an image";
   for (const uint32_t number : accepted) set_paused(number, false);
   for (const uint32_t number : accepted) EXPECT_TRUE(is_done_within(number, 120s));
   run_for(10s);

@@ -88,7 +88,8 @@ void check_room(std::span<const Tenant> tenants, std::string_view artist, uint64
       leader.lease(tenant.tiles * LeaderMemory::kBytesAnOpenTile, owner, *tenant.ends_in);
     const Duration stay = tenant.ends_in.value_or(Duration{}) + tenant.kept_for;
     board.lease(tenant.jobs, owner, stay);
-    disks.lease(tenant.image_bytes, owner, stay);
+    disks.lease(tenant.image_bytes - tenant.passing_bytes, owner, stay);
+    if (tenant.passing_bytes > 0) disks.lease(tenant.passing_bytes, owner, *tenant.ends_in);
     memory.lease(tenant.tiles, owner, stay);
     if (tenant.is_on_workers)
       workers.lease(tenant.tiles, owner,

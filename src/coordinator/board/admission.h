@@ -25,6 +25,7 @@ struct Tenant {
   bool is_for_the_store = false;  // If so, it leaves them when it ends.
   bool is_followed = false;       // The new job supersedes or refines it.
   uint64_t jobs = 1;              // One tenant may stand for several like jobs, with their sums.
+  uint64_t passing_bytes = 0;     // The part of `image_bytes` that it gives back when it ends.
 };
 
 // Whether an artist who has `own` of something, of which `all` is taken, may take `more`. A frame

@@ -197,10 +197,7 @@ std::optional<Tenant> Retention::tenant_of(const Job& job) const {
                 std::nullopt,          context_.options.limits.keep_images,
                 tiles_of(job),         job.awaits_the_store(),
                 is_on_workers(job),    job.image().is_for_the_store()};
-  if (!job.has_ended()) {
-    tenant.image_bytes -= image_bytes(job);
-    if (!holds_no_room(job)) tenant.image_bytes += room_taken_by(job.intended(), membership_);
-  }
+  if (holds_no_room(job)) tenant.image_bytes -= image_bytes(job);
   if (job.has_ended()) {
     tenant.kept_for = kept_for(job);
     if (tenant.kept_for == Duration{}) return std::nullopt;
@@ -208,6 +205,10 @@ std::optional<Tenant> Retention::tenant_of(const Job& job) const {
     const double most = seconds(kLongestGuess);
     const double end = job.estimate() ? min(job.estimate()->end, most) : most;
     tenant.ends_in = Duration(static_cast<int64_t>(1e6 * end));
+    if (!holds_no_room(job)) {
+      tenant.passing_bytes = room_taken_by(job.intended(), membership_) - image_bytes(job);
+      tenant.image_bytes += tenant.passing_bytes;
+    }
   }
   return tenant;
 }

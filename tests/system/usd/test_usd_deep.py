@@ -55,7 +55,7 @@ class DeepProducts(CameraTest):
 
     def test_a_deep_product_that_is_allowed_never_stops_the_flat_one(self):
         small = "--spp", 1, "--resolution", "8x8", "-o", "<product>"
-        wishes = named("flat_deep.exr"), named("deep/flat.deep.exr"), "uniform int2 resolution = (24, 8)", "int driver:parameters:OpenEXR:unheard_of = 1"
+        wishes = named("flat_deep.exr"), named("deep/flat.deep.exr"), "uniform int2 resolution = (24, 8)", "int driver:parameters:unheard_of = 1"
         for wish in wishes:
             with self.subTest(wish):
                 stage = self.with_products([named("flat.exr")], [DEEP, wish], card(9))
