@@ -67,6 +67,7 @@ the commits that it cites.
 | [host-scenes](host-scenes.md) | How does a frame keep the workers' replicas and hits when a light is edited in the source file? | The leader traces it on the oldest scene that differs only in its shots. | One field in a scene's record, and none in a job's |
 | [job-stages](job-stages.md) † | How does a job trace more than one film? | In stages, one at a time. A stage has its own number on the workers, and no record. | A first picture after 0.3 s in place of 9.1 s, on 48 simulated workers that start cold |
 | [light-cache-on-the-farm](light-cache-on-the-farm.md) | How do 400 workers turn their training tiles into one table, exactly and under faults? | They fold it by shards along the relay grid, in calls that are pure functions, and whatever is lost is made again. | 0.55 s from the training's last ray until all of 400 simulated workers trace the frame |
+| [linear-fold](linear-fold.md) | How does a keeper of a training's tiles give its sums in order, when they do not fit in its memory? | It reads the tiles once, and sorts the sums on its disk. | 4.3 CPU seconds in place of 18 for four million paths, and 20 for sixteen million |
 | [one-last-writer](one-last-writer.md) | How does the later of two sequences keep a file, whatever becomes of the earlier? | Each file says who wrote it and at what rank, and a file is replaced only if it is still the one that was judged. | Beside 99,000 other files a frame takes 6 ms of the leader's time, as in an empty folder |
 | [overloaded-farm-symptoms](overloaded-farm-symptoms.md) | Why were submits slow, and a job still, after a freeze? | A submit waited for a frozen worker, and now asks another. The job was queued behind thirty others. | 4 s at worst to acknowledge |
 | [sequence-keys](sequence-keys.md) | How does the farm know that a repeated submit is the same sequence? | It keeps a digest of each frame's scene and shot, and a repeat sends every frame again. | 8 bytes of etcd for a frame |

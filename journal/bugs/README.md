@@ -165,6 +165,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Applied schemas that change a picture are dropped](applied-schemas-are-dropped.md)
 - [A light's filters for Arnold were lost in silence if they were in a payload](arnold-filters-in-a-payload-are-lost.md)
 - [Arnold's rendering space was ignored](arnold-rendering-space-was-ignored.md)
+- [Arnold's `pow` of a negative base was zero](arnolds-pow-of-a-negative-base.md)
 - [Arnold's controls on a mesh light of UsdLux's were passed over in silence](arnolds-primvars-on-a-mesh-light.md)
 - [Bounced light takes the colour of texels that no triangle uses](atlas-gaps-darken-bounce-light.md)
 - [A backup went to a former copy of the store that the leader shared with most workers](backup-follows-most-workers-astray.md)
@@ -180,6 +181,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's add-on rendered some everyday scenes wrongly, with no word](blender-add-on-drops-settings.md)
 - [Brushed metal from Blender was brushed across, and turned the wrong way](blender-anisotropy-turned.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
+- [Blender's add-on ignored what was muted in the world](blender-ignores-what-is-muted-in-the-world.md)
 - [Float images of a Blender that works in ACEScg had each other's spaces](blender-images-swap-their-spaces.md)
 - [Blender's lights changed their units once their keys played](blender-keyed-lights-change-units.md)
 - [A Blender lamp was 10,000 times too bright or dim if its export was scaled to the stage's unit](blender-lamp-scaled-to-the-stage.md)
@@ -380,6 +382,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A farm that knew that etcd had gone back in time rendered a name's older scene](old-records-while-keepers-are-down.md)
 - [An image with one copy was reported to have two](one-copy-is-called-two.md)
 - [One pack was taken for a whole image](one-pack-taken-for-an-image.md)
+- [A subdivision surface was too coarse for all but its first primvar](only-the-first-slot-makes-the-dicer-cut.md)
 - [An OpenCue job did not pin an image that followed a comment](opencue-misses-a-commented-image.md)
 - [An OpenCue sequence mixed two versions of its shot](opencue-mixes-shots.md)
 - [An operator who had been an artist was given an older scene](operator-renders-own-old-scene.md)
@@ -439,6 +442,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A sequence took up a new layer that hid one on the search path](sequence-takes-up-a-new-layer.md)
 - [Links after the sixteenth were dropped, and a link to a part was widened to its instance](seventeenth-link-lights-everything.md)
 - [A shader's inputs in a USD layer are not checked](shader-inputs-pass-unread.md)
+- [A shape had its own uv only for its material's first set](shapes-have-uv-only-in-the-first-slot.md)
 - [A rigged shape, and a reset transform in an instance, were misplaced](shapes-ignore-skeletons.md)
 - [`--threads` decided whether an instancer was seen](shared-prototype-takes-first-visibility.md)
 - [A sharp bake gave a layer of zero vectors](sharp-bake-gives-no-vectors.md)
@@ -566,6 +570,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Fixed: crashes
 
 - [An exception that was no `Error` ended the node](any-exception-ends-a-node.md)
+- [Blender's add-on failed on a sky that was mapped as a vector](blender-fails-on-a-sky-mapped-as-a-vector.md)
 - [A command could crash as it exited, after it had succeeded](crash-at-exit.md)
 - [A node could crash as it detached a short thread](detached-thread-race.md)
 - [A damaged errand could lead a ray out of a tree](errand-behind-its-ray.md)
@@ -706,6 +711,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Workers that were short of CPU time went down and came up for ever, and nothing was finished](starved-workers-flap.md)
 - [After etcd went back in time, the workers ignored the new leader](term-used-twice.md)
 - [A thousand workers on 32 cores lost their rays for want of texture pages, and got nowhere](thousand-workers-lose-their-pages.md)
+- [A light cache's training filled the disks, and stopped the farm](training-fills-the-disks.md)
 - [Two workers that cannot reach the store stop pushes](two-workers-without-the-store-stop-pushes.md)
 - [A move of the store stayed made after its coordinator had been corrected](undone-move-stays-made.md)
 - [A leader that only the clients cannot reach keeps the lead](unreachable-leader-keeps-the-lead.md)
@@ -724,6 +730,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry remove --unused` left the parts of an abandoned bake](abandoned-bake-outlasts-remove-unused.md)
 - [A coordinator that had once had the new location moved the farm back](abandoned-move-lets-a-standby-move-back.md)
 - [A USD material that absorbs could not be named by its path](absorbing-glass-cannot-be-named.md)
+- [A deep product that was allowed stopped a render that used to work](allowed-deep-product-stops-the-render.md)
 - [Paths with backslashes were called missing](backslashes-are-called-missing.md)
 - [A backup's hard link stopped a sequence](backup-link-stops-a-sequence.md)
 - [Backups that two farms have given one name cannot be restored](backups-of-one-name-cannot-be-restored.md)
@@ -787,6 +794,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The test of a replaced sky failed now and then](flaky-sky-test.md)
 - [A job that came first in line had no room at a small keeper](flood-gets-too-far-ahead.md)
 - [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
+- [The fold of a light cache grew with the square of its paths](fold-grows-with-the-square.md)
 - [Each frame listed its whole folder twice](frame-lists-its-whole-folder.md)
 - [Artists could not read the frames in a share of their group](frames-lose-the-shares-group.md)
 - [After a worker had frozen a few times, every later loss stopped the frame for half a minute](frozen-worker-teaches-patience.md)
@@ -939,6 +947,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
 - [`ferry submit FILE` refused a camera that stood at zero or above it](submit-refuses-sound-shot.md)
+- [A plain submit took a name that was pushed with layers](submit-takes-a-name-pushed-with-layers.md)
 - [A submit waits for a frozen worker](submit-waits-for-a-frozen-worker.md)
 - [While the store is down, the next try cancels a frame that was delivered](supersede-cancels-a-delivered-frame.md)
 - [`--supersede` cancelled the job of another shot file](supersede-cancels-other-shot.md)
