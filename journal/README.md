@@ -125,6 +125,7 @@ the commits that it cites.
 | [sockets-disk-and-allocator](sockets-disk-and-allocator.md) | What else counts against a memory cap? | Socket buffers, the page cache and the allocator, so each is bounded. | A direct read of 1 MB takes 161 to 304 µs, against 847 to 911 |
 | [spreading-blobs](spreading-blobs.md) | How does one blob reach every worker? | Along a binary tree, in the order of asking. | A frame under a new sky in 0.87 s, down from 2.34 |
 | [stored-formats](stored-formats.md) † | How does a released scene open in every later version? | Each blob has one format with optional sections, and released ones are read in place. | Nothing is rewritten, and ids stay |
+| [writers-memory](writers-memory.md) | How does the leader write any frame within its 1 GB, and hold up nobody's draft? | Each step of a write waits for its bytes in one of three parts, and the large steps are made smaller. | Beside slow outputs the leader's peak fell from 1,011 to 95 MB |
 
 ## Finding hits
 
@@ -208,6 +209,7 @@ the commits that it cites.
 | [many-readers](many-readers.md) | How do many machines read one source, and a second push skip most of it? | Every step needs only a summary of each file, and the farm caches those by the file's stamp. | 16 readers push 100 GB in 125 s, of which the second copy takes 79. |
 | [material-definitions](material-definitions.md) | How do USD's surface shaders keep their definitions? | The translator does the arithmetic, and the material gains only what it could not say. | Under 1% more instructions in a render |
 | [materialx-files](materialx-files.md) | Who says what a .mtlx file means? | MaterialX's own library, through one reader of ports. | - |
+| [memos-of-what-was-read](memos-of-what-was-read.md) | How does a push equal a fresh bake, even after an edit during an earlier push? | A reading notes each answer that it used, one look at a file serves its key and its check, and doubt leaves no memo. | 10 of 10 testers' scripts hold |
 | [meshes-larger-than-memory](meshes-larger-than-memory.md) | How is one huge mesh read? | Its arrays spill to disk, and are read back in runs. | 9.7 M shuffled triangles in 28 MB |
 | [networks](networks.md) | How does a MaterialX network run at each hit? | As a straight list of steps on single numbers, for eight hits at once. | 1,240 cases agree with MaterialX's GLSL |
 | [one-way-to-lay-a-shot](one-way-to-lay-a-shot.md) | How does a shot mean the same through every door? | One class lays it over the scene, and lights have lasting ids. | - |
@@ -229,7 +231,7 @@ the commits that it cites.
 | [unread-controls](unread-controls.md) | Which of other renderers' controls are refused? | All that nothing has read, unless they are known to be harmless. | - |
 | [unread-inputs-and-schemas](unread-inputs-and-schemas.md) | How are a shader's unread inputs and a prim's unknown schemas found? | A network records what its readers ask for, and a test has a verdict on each of USD's schemas. | 1,877 of 2,357 public files render with no `--allow`, against 1,845 |
 | [up-axis](up-axis.md) | How do a shot's defaults follow a Z-up stage? | They are settled as the shot is laid, by an axis that the scene stores or implies. | - |
-| [usd-memos](usd-memos.md) | How does a push of a USD stage cost only what an edit changed? | It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. | The next frame of a stage of 1 GB is pushed in 1.6 s, and took 31 |
+| [usd-memos](usd-memos.md) † | How does a push of a USD stage cost only what an edit changed? | It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. | The next frame of a stage of 1 GB is pushed in 1.6 s, and took 31 |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [volumes](volumes.md) † | How is a grid cut among workers without changing a bit? | A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. | A cloud in 0.17 of Cycles' time |
 
@@ -275,7 +277,7 @@ the commits that it cites.
 | [simulator](simulator.md) † | How are rare combinations of faults found? | The real roles run on a seeded clock, network and disk. | 10,000 seeds are 198 simulated hours |
 | [spin-models](spin-models.md) | Is every order of events safe? | Small Spin models are searched exhaustively. | 3.0 M states in the largest |
 | [streams-of-chance](streams-of-chance.md) | How can a role change without failing simulated tests by luck? | Each source of chance has a stream of its own, and scripted tests order fixed frames. | 0 of 756 reshuffled runs fail, for 4 of 530 |
-| [tests-that-depend-on-the-clock](tests-that-depend-on-the-clock.md) | Which tests can stop a landing by bad luck? | Pending. | Pending |
+| [tests-that-depend-on-the-clock](tests-that-depend-on-the-clock.md) | Which tests can stop a landing by bad luck? | Two did, and both are mended. Eleven others that were suspected did not fail. | 384 of 384 runs passed, at loads of up to 129 on 32 cores |
 | [the-pages-checked](the-pages-checked.md) | Do the faults that a review found in the two web pages still show? | No, though for three the page only says what it has not done. | 24 faults, each with a test in Chromium |
 | [weakened-checks](weakened-checks.md) | What did the tests that were weakened after a failure hide? | Each was judged again, and put back or replaced where it was weaker. | Three bugs, of which two are fixed |
 

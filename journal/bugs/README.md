@@ -11,8 +11,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
-- [A dead leader's write can replace a later file in a bucket that has no conditional writes](late-write-to-a-bucket-without-conditions.md)
+- [In a bucket that has no conditional writes, a late write is undone only while the next leader lives](late-write-to-a-bucket-without-conditions.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
+- [A user of an etcd member's machine can use up etcd's descriptors](local-user-reaches-etcds-own-ports.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
@@ -401,6 +402,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Points that only value clips give are not blurred](points-only-in-clips-are-sharp.md)
 - [A link that moved during one push spoiled all later pushes](poisoned-stamp.md)
 - [A USD mesh with a skeleton or a blend shape lost its normals](posed-meshes-lose-normals.md)
+- [A prim that was relocated out of a payload was missing](prim-lacks-its-opinions-in-another-payload.md)
 - [A print that was made with `--camera` or `--variant` rendered the default ones](print-forgets-its-camera.md)
 - [An unedited print froze the stage's `objects` and `materials`](print-freezes-objects.md)
 - [A shot with a camera of its own was blurred by the motion of the scene's](printed-shot-follows-camera-motion.md)
@@ -408,10 +410,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Two builds whose rays or messages differed could share a farm](probe-blind-to-records.md)
 - [Samples and ray depths on a render product were dropped](products-effort-is-dropped.md)
 - [A point instancer that is a proxy dropped the parts that are for rendering](proxy-instancer-drops-its-render-parts.md)
+- [A publish during one push gave every later push the old version](publish-during-a-push-poisons-later-pushes.md)
 - [A push said "Read 9 of 8"](push-counts-files-twice.md)
 - [Damage in the store that only a client has seen is not mended](push-does-not-mend-what-verify-found.md)
 - [A push left out a far PLY file of doubles](push-drops-ply-of-doubles.md)
+- [A push forgot what had been said as a payload was loaded](push-forgets-what-a-payload-said.md)
 - [The push that should mend the store left most lost blobs lost](push-leaves-lost-objects.md)
+- [A push missed a value clip that was written or edited](push-misses-a-clip.md)
+- [A push missed a nearer layer that an expression named](push-misses-a-layer-that-an-expression-names.md)
 - [A file that was saved during a push gave a scene of neither version](push-mixes-two-versions.md)
 - [A push mixed two versions of a USD payload](push-mixes-versions.md)
 - [The Python client reset the rest of the fog](python-fog-not-merged.md)
@@ -433,6 +439,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Rough solid glass shows twice a light that it does not shade](rough-glass-shows-unshaded-light-twice.md)
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md)
+- [A scene's id depended on the number of cores, and on which units had memos](scene-depends-on-who-read-what.md)
 - [A metallic UsdPreviewSurface with an opacity below one became an opaque white mirror](see-through-metal-turns-opaque.md)
 - [Sequences and OpenCue jobs mixed two versions after a publish that left the times of files alone](sequence-misses-a-publish.md)
 - [A sequence mixed two versions of an asset that was published meanwhile](sequence-mixes-a-resolvers-versions.md)
@@ -526,6 +533,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A USD material was not the one that its file means](usd-material-not-the-files.md)
 - [The last column of a USD matrix was dropped](usd-matrix-loses-its-w.md)
 - [Several more inputs of a USD stage were changed with no warning](usd-more-silent-changes.md)
+- [One artist's setting of USD changed another's push](usd-setting-reaches-anothers-push.md)
 - [A stage's first camera, or its render settings, were passed over in silence](usd-settings-passed-over.md)
 - [Several small things in a source were changed with no warning](usd-silent-approximations.md)
 - [A USD spot light made no highlight on car paint, glass, water or chrome](usd-spot-has-no-reflection.md)
@@ -566,6 +574,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Every user could read a secure farm's store and logs](secure-farms-store-is-open.md)
 - [A stranger could use up etcd's descriptors](strangers-use-up-etcds-descriptors.md)
 - [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md)
+- [A web page could write to the etcd of a farm without secrets](web-page-writes-to-etcd.md)
 
 ## Fixed: crashes
 
@@ -693,6 +702,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One stray object with an odd key stops all collection in an S3 store](s3-odd-key-stops-collection.md)
 - [1,024 animated frames closed the farm to new scenes for good](scene-limit-never-frees.md)
 - [A stored scene's second copy took the room of its only job](second-copy-takes-the-only-jobs-room.md)
+- [Sequences stayed stuck after a hung share was mounted again](sequences-stay-stuck-after-a-remount.md)
 - [A small home shed the same rays again and again](shedding-keeps-its-window.md)
 - [A finished tile was not copied while its first keeper was blamed for a stall](shunned-keeper-hides-its-tile.md)
 - [Clocks that are 20 minutes off shut a farm with an S3 store](skewed-clock-shuts-an-s3-store.md)
@@ -888,6 +898,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md)
 - [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
 - [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
+- [A push failed when its temporary folder was full](push-fails-when-tmpdir-is-full.md)
 - [A push gave up while a worker could still reach the store](push-gives-up-while-a-worker-could-store.md)
 - [A push can be refused for one nearly full disk](push-is-dealt-to-a-nearly-full-disk.md)
 - [One cut-off worker had a sound one quarantined too, and a job paused](quarantine-counts-drained-workers.md)
@@ -978,6 +989,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that slowed down kept a weight between its two speeds](weight-keeps-a-mixed-measurement.md)
 - [A farm that held a city refused it once it was wide](wide-city-does-not-divide.md)
 - [Hundreds of workers could swamp a small store](workers-swamp-a-small-store.md)
+- [The leader passed its memory while it wrote files, and one artist's PNGs held up everybody's](writers-pass-the-leaders-memory.md)
 - [Writing the image took `ferry render` past its `--memory`](writing-passes-memory.md)
 - [Coordinators that were given the wrong etcd had the workers delete every image](wrong-etcd-deletes-images.md)
 

@@ -10,6 +10,7 @@
 #include "base/hash.h"
 #include "base/units.h"
 #include "protocol/sequence.pb.h"
+#include "render/image/image.h"
 #include "runtime/runtime.h"
 #include "shading/shot/shot.h"
 
@@ -18,9 +19,13 @@ namespace ferry {
 inline constexpr const char* kNoOutputs =
     "this farm writes no files; its operator can name a folder or a bucket with --outputs";
 
-// A coordinator holds no more than this of one image, to make a PNG or to denoise it.
+// A coordinator holds no more than this of one image, to make a PNG or to compress an EXR.
 inline constexpr uint64_t kMostBytesToFinish = 512 * kMegabyte;
 uint64_t bytes_to_finish(const Shot& shot, const std::optional<pb::Denoising>& denoising);
+// The header of a frame's flat file, without the attributes of its scene.
+Image header_of_frame(const Shot& shot, const std::optional<pb::Denoising>& denoising);
+// Throws BadInput if a coordinator could not make the order's file of such a frame.
+void check_file_can_be_made(const Shot& shot, const pb::SequenceOrder& order);
 // Nothing unless the order asks for its frames to be denoised.
 std::optional<pb::Denoising> denoising_of(const pb::SequenceOrder& order);
 
@@ -35,6 +40,9 @@ void check_is_plain_path(const std::string& path);
 std::string output_path(const pb::SequenceOrder& order, int frame);
 // Paths that differ only in the case of ASCII letters are one file on some shares.
 std::string without_case(std::string path);
+
+// No server takes a signed request that is older than this.
+inline constexpr Duration kLifeOfARequest = 15min;
 
 // The farm's own hidden files in the outputs begin with this.
 inline constexpr const char* kDraftsPrefix = ".ferry-";
@@ -96,6 +104,8 @@ class Outputs {
     // of that sequence may still arrive, or a backup bring it back. So a file from before that rank
     // is given the writer's own, even if its image stays.
     uint64_t abandoned = 0;
+    // For how much longer an earlier leader's request to write the path may arrive.
+    Duration doubted_for{};
   };
   struct Answer {
     // The file is that very image, whole, and on the disk. Or else it is a later sequence's.
