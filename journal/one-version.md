@@ -26,9 +26,12 @@ A file that has merely gone is passed over, so that old caches may be cleaned aw
 | The whole status, with the inode and the time of the status | Free, and misses nothing. A push trusts it already | A backup's hard link or a `chmod` stops a sequence, [which was once a bug](bugs/backup-link-stops-a-sequence.md) |
 | A digest of every file | Exact both ways | A push reads no unchanged file, and this would read a studio's 1.5 TB for each command |
 | Read an earlier frame again, and compare the scenes' ids | It needs no record | Twice the reading, and one frame says nothing of the others |
-| **The whole status, and a digest of the smallest 256 MB that each reading adds** | It never passes a change, and layers and shots may be touched or copied | A large texture's `chmod` stops a sequence |
+| **The whole status, and a digest of the smallest 256 MB that each reading adds** | Layers and shots may be touched or copied | A large texture's `touch` stops a sequence |
 
-Only the first two ran. The rest were judged by arithmetic.
+The three in the middle were judged by arithmetic, and never ran.
+
+At first any new status of a file with no digest stopped a sequence, and a tester showed that a backup's hard link then did, for any large shot. So a new status is let pass if the inode, size and modification time are the same, and the count of links, the mode or the owner is not.
+That could hide an edit of such a file, but only one that restores its size and time, and falls between the same two frames as the link.
 
 ## What tasks share
 
@@ -40,7 +43,7 @@ Only the first two ran. The rest were judged by arithmetic.
 | **A file that each task locks, checks and adds to** | It needs a shared folder, which the images need too |
 
 A task does this after its reading and before its submit, so of two that read different versions, the later one stops. The file also has the shot, its images, and the id that a scene's name had.
-`--saved-before` still does what it says. Programs use it to get one version, so it also names such a file beside the images.
+`--saved-before` still does what it says, and OpenCue's launcher gives it too, since the file knows nothing of a save before the first task. Programs use it to get one version, so it also names such a file beside the images.
 
 ## A shot's own images
 
@@ -62,5 +65,5 @@ From a file server, the first frame also waits for up to 256 MB.
 
 ## What it does not see
 
-A resolver is asked only about the names that a frame needs. So if each frame has assets of its own, and all their names are published anew, nothing is asked twice.
+Only the translator can ask a resolver, so it is given the earlier frames' names, and resolves them again after its reading. A task learns those from the shared file as it starts, and so misses the names of tasks that run beside it.
 A layer that resolves to no file has no content to compare. Tasks with `--saved-before` and `--detach` have no folder to share, and go by times alone.

@@ -16,6 +16,7 @@ import os
 import pathlib
 import re
 import shlex
+import time
 import uuid
 
 import ferry
@@ -43,7 +44,11 @@ def task_command(scene, shot_file, output):
     compare what they read in a hidden file, or a push or a publish in mid-sequence would change the later frames."""
     farm = ferry.Farm()
     words = [str(TASK), *(pins(pathlib.Path(shot_file).absolute()) if shot_file else [])]
-    words += [os.path.abspath(scene) if os.path.isfile(scene) else farm.scene(scene)["id"]]
+    if os.path.isfile(scene):
+        # No frame has read the stage yet, so only this shows a save while the job is queued.
+        words += [os.path.abspath(scene), "--saved-before", str(time.time())]
+    else:
+        words += [farm.scene(scene)["id"]]
     folder = next(filter(os.path.isdir, pathlib.Path(output).absolute().parents))
     words += ["--versions", str(folder / f".ferry-versions-{uuid.uuid4().hex}")]
     words += ["--farm", farm.file, "--output", os.path.abspath(output)]

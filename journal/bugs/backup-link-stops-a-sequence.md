@@ -14,4 +14,4 @@
 
 **Cost.** None. `chmod -R`, or a link in the same folder, changes that too, and still stops such a sequence.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester found that the new rule had brought this back for a cache of 300 MB, which has no digest. A new count of links, mode or owner now explains such a file's new status (`base.SourceVersions.AFileOfAnySizeMayBeLinkedButNotEditedUnderItsOldTime`).

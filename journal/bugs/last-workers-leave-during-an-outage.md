@@ -15,4 +15,5 @@
 
 **Cost.** Stopping all workers by SIGTERM takes their whole notice if the store is down. `farm down`, SIGINT and a second signal do not wait. A store that loses an object after the search has found it, with no outage, is still not noticed before the next listing.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester had a folder store come back empty 12 s after SIGTERM: with an outage that had just begun, across an election, across a restart of both coordinators, and with one of the two workers killed. The scene and the image survived each time. If the store never came back the workers left after 25 s, and `farm down` took under 1 s.
+The tester also found that the replaced test passed if only one worker waited. It now counts all four.

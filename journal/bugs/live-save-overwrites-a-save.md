@@ -18,3 +18,4 @@ NFS has no exchange, so there the gap between the look and the rename remains. T
 The kernel gives a lease only to the file's owner, so another's file that is being written in place is not noticed.
 
 **Attempts to break it.** An independent tester reports: Saves with a BOM, CRLF, links, a new file, a rescue and an editor's good or broken save were never falsely refused, and 40 races of two sessions lost nothing, but Save hung while another program had a lock on the folder, which is now fixed.
+After the exchange was added, an independent tester raced 480 Saves with an editor that renamed, wrote in place quickly or slowly, or saved behind a link. Of those, 169 were refused. No editor's save was lost, no draft was left, and a program that only read the file stopped nothing.

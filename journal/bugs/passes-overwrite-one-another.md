@@ -14,4 +14,4 @@
 
 **Cost.** One name in memory for each file. A pass may not write `NAME.deep.exr` beside another's `NAME.exr`, even if that has no deep image.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester tried six more collisions with `render` and `submit`: padding that meets at frame 1000, a literal number, `..` through a link, an absolute path, a doubled slash and a deep file. All were refused, and an EXR beside a PNG was not.

@@ -15,4 +15,4 @@ That covers `refine JOB --detach` too. `submit` without `-o` refuses the `--ocio
 
 **Cost.** A script that gave these options to no effect must leave them out. A sequence still cannot be refined into another form.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester gave five options to `refine` and `wait` of a sequence, and four to commands on jobs that write no file. All 14 were refused, and `refine -o` and `submit --detach --exr-parts` were not.

@@ -12,8 +12,10 @@
 The same mistake let a removed tile through, and the images of a shot's keys if all were replaced in mid-sequence.
 
 **Test.** `system.one_version.*`, whose tests of a publish were seen to fail without the fix, and `base.SourceVersions.*`.
-`system.sequence_clients.Scripts` used to demand that saving the same text stops an OpenCue job. It now demands that this does not, and that another file with an older time does.
+`system.sequence_clients.Scripts` now also publishes a file with an older time, and `system.studio_usd.Resolver.test_so_is_one_whose_frames_have_names_of_their_own` has a resolver publish every frame's own image.
 
 **Cost.** See the design.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester made 16 kinds of publish between two tasks, of textures, skies, tiles, packages and payloads that moved, came or went. All were refused, and a `touch` and 16 tasks at once were not.
+But an OpenCue job took a save that was made between its launch and its first frame, since the launcher had dropped `--saved-before`. It now gives both options. Tasks of several users could not all lock the file, which now has its folder's mode.
+A simulation's later clip also stopped a sequence that did not need it, because the translator noted the absent clips of all times.

@@ -15,4 +15,4 @@ OpenCue's launcher, which knows that it has many frames, also refuses ordinary n
 
 **Cost.** A single frame can no longer be written to a name such as `a{b}.exr`. A mark that is a plain word, as in `f.FRAME.exr`, cannot be told from a name, and `shot10%dbeauty` is taken for a share, as `50%denoised` is.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** Of about 55 names that an independent tester tried, rare marks such as `%04ld`, `[F]` and `sh010%(f)04d` were still written as text, and `café#2.exr`, `镜头@2x.exr` and a folder `@caramel` were falsely refused. All are mended, and in the tests.

@@ -131,6 +131,25 @@ std::string padded_frame(double frame, const FramePlace& place) {
   return text.insert(frame < 0 ? 1 : 0, place.digits - std::min(place.digits, digits), '0');
 }
 
+// Any byte of a character beyond ASCII counts as a letter.
+bool is_of_a_word(unsigned char byte) { return std::isalnum(byte) != 0 || byte >= 0x80; }
+
+// Of what follows a percent sign: printf's %04ld, Python's %(n)d or Windows' %NAME%, but not the
+// share in 50%denoised, nor the escapes of a URL.
+bool starts_a_format(unsigned char before, std::string_view rest) {
+  const auto is = [&](size_t at, std::string_view bytes) {
+    return at < rest.size() && bytes.find(rest[at]) != std::string_view::npos;
+  };
+  const auto is_letter = [&](size_t at) {
+    return at < rest.size() && std::isalpha(static_cast<unsigned char>(rest[at])) != 0;
+  };
+  if (rest.starts_with("2f") || (is(0, "235789ABCDE") && is(1, "0123456789ABCDEF"))) return false;
+  if (is(0, "({") || (is_letter(0) && rest.find('%') != std::string_view::npos)) return true;
+  if (is(0, "0123456789")) return is_letter(rest.find_first_not_of("0123456789."));
+  if (is(0, "+-")) return is(1, "0123456789");
+  return is(0, "diufgsx") && (std::isdigit(before) == 0 || !is_letter(1));
+}
+
 // Whether a variable or a place starts at that byte.
 bool starts_a_mark(std::string_view name, size_t at) {
   const std::string_view rest = name.substr(at + 1);
@@ -139,27 +158,27 @@ bool starts_a_mark(std::string_view name, size_t at) {
   const auto is_closed_by = [&](char end) { return rest.find(end) != std::string_view::npos; };
   switch (name[at]) {
     case '$': return std::isalnum(after) != 0 || after == '{' || after == '(' || after == '_';
-    case '%': {
-      const bool is_a_share = std::isdigit(before) != 0 && std::isdigit(after) == 0;
-      const bool is_an_escape = rest.starts_with("20") || rest.starts_with("2f");
-      const size_t kind = rest.find_first_not_of("0123456789+-. ");
-      const bool is_a_format =
-          kind < 6 && std::string_view("diufgs({").find(rest[kind]) != std::string::npos;
-      const bool is_a_variable = std::isalpha(after) != 0 && is_closed_by('%');
-      return is_a_variable || (is_a_format && !is_a_share && !is_an_escape);
-    }
-    case '@': return std::isalnum(before) == 0 || std::isalnum(after) == 0;
-    case '#': return std::isalnum(before) == 0;
+    case '%': return starts_a_format(before, rest);
+    case '@': return !is_of_a_word(before) || !is_of_a_word(after);
+    case '#': return !is_of_a_word(before) && before != ' ';
     case '{': return is_closed_by('}');
     case '<': return is_closed_by('>');
     case '`': return is_closed_by('`');
-    case '[': return is_closed_by(']') && (rest.starts_with("frame") || rest.starts_with("Frame"));
+    case '[':
+      return rest.starts_with("F]") ||
+             (is_closed_by(']') && speaks_of_a_frame(rest.substr(0, rest.find(']'))));
     case '?': return after == '?';
     default: return name[at] == '*';
   }
 }
 
 }  // namespace
+
+bool speaks_of_a_frame(std::string_view text) {
+  return std::ranges::any_of(std::array{"frame", "Frame", "FRAME"}, [&](const char* word) {
+    return text.find(word) != std::string_view::npos;
+  });
+}
 
 std::string_view unexpanded_mark_in(std::string_view name) {
   for (size_t at = 0; at < name.size(); ++at) {

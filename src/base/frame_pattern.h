@@ -43,5 +43,7 @@ class FramePattern {
 // ${CUE_FRAME}, {{frame}}, <Frame#>, %s or ????, in a name in which FramePattern finds no place.
 // It is empty for ordinary names, such as take#2, icon@2x, 50%denoised and my%20dog.
 std::string_view unexpanded_mark_in(std::string_view name);
+// Whether the text has the word "frame", in any of its usual cases.
+bool speaks_of_a_frame(std::string_view text);
 
 }  // namespace ferry

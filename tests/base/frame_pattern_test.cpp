@@ -95,18 +95,40 @@ TEST(FramePattern, OrdinaryNamesHaveNoPlace) {
 }
 
 TEST(FramePattern, OtherProgramsMarksAreToldFromOrdinaryNames) {
-  for (const char* name :
-       {"f_%dbeauty.exr", "f.%4dx.exr",      "f.%s.exr",         "f.%(number)04d.exr",
-        "f.%FRAME%.exr",  "v2%04s.exr",      "f$Fa.exr",         "f.$CUE_IFRAME.exr",
-        "f.${n}.exr",     "f.$(FRAME).exr",  "f.$1.exr",         "f.{}.exr",
-        "f.{0}.exr",      "f.{{Param}}.exr", "f.<ENDFRAME>.exr", "f.`padzero(4)`.exr",
-        "f@.exr",         "f.@FRAME@x.exr",  "f.#4.exr",         "f.[frame].exr",
-        "f.????.exr",     "f.*.exr"}) {
+  for (const char* name : {"sh010%(f)04d",
+                           "sh010%s.exr",
+                           "f.%04ld",
+                           "f.%04x",
+                           "f.%4F",
+                           "f.[F].exr",
+                           "f_%dbeauty.exr",
+                           "f.%4dx.exr",
+                           "f.%s.exr",
+                           "f.%(number)04d.exr",
+                           "f.%FRAME%.exr",
+                           "v2%04s.exr",
+                           "f$Fa.exr",
+                           "f.$CUE_IFRAME.exr",
+                           "f.${n}.exr",
+                           "f.$(FRAME).exr",
+                           "f.$1.exr",
+                           "f.{}.exr",
+                           "f.{0}.exr",
+                           "f.{{Param}}.exr",
+                           "f.<ENDFRAME>.exr",
+                           "f.`padzero(4)`.exr",
+                           "f@.exr",
+                           "f.@FRAME@x.exr",
+                           "f.#4.exr",
+                           "f.[frame].exr",
+                           "f.????.exr",
+                           "f.*.exr"}) {
     EXPECT_FALSE(FramePattern(name).has_place()) << name;
     EXPECT_NE(unexpanded_mark_in(name), "") << name;
   }
   for (const char* name : {"", "a.exr", "take#2.exr", "icon@2x.png", "ann@home", "100%.exr",
-                           "50%denoised", "my%20dog", "a%2f.exr", "5$.exr", "a[2].exr", "why?"}) {
+                           "50%denoised", "my%20dog", "a%2f.exr", "5$.exr", "a[2].exr", "why?",
+                           "镜头@2x.exr", "café#2.exr", "take #2.exr", "caf%C3%A9.exr", "a%2Cb"}) {
     EXPECT_EQ(unexpanded_mark_in(name), "") << name;
   }
 }

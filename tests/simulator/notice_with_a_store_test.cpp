@@ -166,7 +166,10 @@ TEST_F(NoticeWithAStore, AFarmScalesToZeroPromptlyInMidFrame) {
 
 TEST_F(NoticeWithAStore, TheLastWorkersUseAllTheirNoticeWhileTheStoreHangs) {
   bucket_.hangs = true;
-  EXPECT_FALSE(reclaim(4));
+  size_t left_at_the_end = 0;
+  timeline_.after(24s, [&] { left_at_the_end = farm_.remaining(Machine::Role::kWorker).size(); });
+  reclaim(4);
+  EXPECT_EQ(left_at_the_end, 4U);
 }
 
 // The parameter says for how long the outage has lasted when they are given notice.

@@ -36,6 +36,17 @@ uint64_t digest_of_file(const std::filesystem::path& path, const FileVersions::V
   return FileVersions::Version::of(status) == version ? digest | 1 : 0;
 }
 
+uint64_t access_in(const struct stat& status) {
+  return hash_of(status.st_nlink, status.st_mode, status.st_uid, status.st_gid) | 1;
+}
+
+// Returns zero unless the file has that version.
+uint64_t access_to_file(const std::filesystem::path& path, const FileVersions::Version& version) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) return 0;
+  return FileVersions::Version::of(status) == version ? access_in(status) : 0;
+}
+
 // A time in the future is that of a file server whose clock is ahead, and tells nothing.
 bool was_saved_after(const struct stat& status, double unix_seconds) {
   const std::chrono::duration<double> saved = std::chrono::seconds(status.st_mtim.tv_sec) +
@@ -102,6 +113,12 @@ void SourceVersion::add_answer(const std::string& question, const std::string& a
   if (answers_.try_emplace(question, answer).first->second != answer) refuse_as_changed(question);
 }
 
+std::string SourceVersion::questions() const {
+  std::string all;
+  for (const auto& [question, answer] : answers_) all += question + '\0';
+  return all;
+}
+
 void SourceVersion::add(const SourceVersion& later) {
   merge(later);
   require_still_true(later);
@@ -127,10 +144,22 @@ void SourceVersion::merge(const SourceVersion& other) {
 
 // `known` takes the later version, so that the same content is not read at every frame.
 void SourceVersion::require_same(const std::filesystem::path& path, Content& known, Content seen) {
-  if (seen.version == known.version) return;
-  if (known.digest == 0 || seen.version.size != known.version.size) refuse_as_changed(path);
-  if (seen.digest == 0) seen.digest = digest_of_file(path, seen.version);
-  if (seen.digest != known.digest) refuse_as_changed(path);
+  if (seen.version == known.version) {
+    if (known.access == 0) known.access = seen.access;
+    return;
+  }
+  if (seen.version.size != known.version.size) refuse_as_changed(path);
+  if (known.digest != 0) {
+    if (seen.digest == 0) seen.digest = digest_of_file(path, seen.version);
+    if (seen.digest != known.digest) refuse_as_changed(path);
+  } else {
+    // A backup's hard link, or a new mode or owner, explains a new time of the status.
+    if (seen.access == 0) seen.access = access_to_file(path, seen.version);
+    if (seen.version.written != known.version.written ||
+        seen.version.inode != known.version.inode || seen.access == 0 || known.access == 0 ||
+        seen.access == known.access)
+      refuse_as_changed(path);
+  }
   known = seen;
 }
 
@@ -139,11 +168,12 @@ void SourceVersion::require_same(const std::filesystem::path& path, Content& kno
 void SourceVersion::require_still_true(const SourceVersion& latest) {
   for (auto& [path, known] : files_) {
     // The latest reading has just opened its own files, so NFS has no stale status of those.
-    if (!latest.files_.contains(path) && !FileVersions::Version::of_file(path)) continue;
+    const bool was_just_read = latest.files_.contains(path);
+    if (!was_just_read && !FileVersions::Version::of_file(path)) continue;
     struct stat status {};
     if (::stat(path.c_str(), &status) != 0) continue;
-    require_same(path, known, {FileVersions::Version::of(status)});
-    if (was_saved_after(status, saved_before_)) refuse_as_changed(path);
+    require_same(path, known, {FileVersions::Version::of(status), 0, access_in(status)});
+    if (was_just_read && was_saved_after(status, saved_before_)) refuse_as_changed(path);
   }
   for (const std::filesystem::path& path : missing_) {
     if (::access(path.c_str(), R_OK) == 0) refuse_as_changed(path);

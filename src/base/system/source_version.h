@@ -16,7 +16,8 @@ namespace ferry {
 class SourceVersion {
  public:
   // A file is known by its content, so it may be touched, linked or copied. But each reading adds
-  // digests of only this much, from the smallest file up. Any other must keep its very status.
+  // digests of only this much, from the smallest file up. Any other must keep its status, but
+  // for a change of its links, mode or owner.
   static constexpr uint64_t kMostBytesToDigest = uint64_t{256} << 20;
 
   // Adds what `read` finds, as FileVersions::record has it.
@@ -28,6 +29,10 @@ class SourceVersion {
   // Adds what other readings found, and does not ask whether that is still true.
   void merge(const SourceVersion& other);
 
+  // All that has had an answer, each followed by a zero byte. A reading asks again those that only
+  // it can, such as a resolver's.
+  std::string questions() const;
+
   // From now on, a file that was saved after that time counts as changed.
   void began_at(double unix_seconds) { saved_before_ = std::min(saved_before_, unix_seconds); }
 
@@ -38,7 +43,8 @@ class SourceVersion {
  private:
   struct Content {
     FileVersions::Version version;
-    uint64_t digest = 0;  // It is zero if it is unknown.
+    uint64_t digest = 0;  // These two are zero if they are unknown.
+    uint64_t access = 0;  // A hash of its count of links, its mode and its owner.
   };
 
   static void require_same(const std::filesystem::path& path, Content& known, Content seen);

@@ -137,6 +137,7 @@ std::vector<PassOrder> orders_for(const Passes& passes, const SubmitOptions& opt
     orders.back().order.delivery().check_outputs(options.frames.times(options.import));
   }
   options.order.delivery().require_apart(passes, options.frames.times(options.import));
+  options.versions.learn(options.shot, options.scene, orders.front().order.delivery().output());
   return orders;
 }
 
@@ -207,6 +208,7 @@ void submit(const SubmitOptions& options) {
   FrameScenes scenes(farm, options, passes);
   const std::vector<FrameNumber>& frames = options.frames.frames();
   if (orders.empty()) {
+    options.versions.learn(options.shot, options.scene, "");
     scenes.of(frames.front());
     orders = orders_for(passes, options);
   }

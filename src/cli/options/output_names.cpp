@@ -37,10 +37,7 @@ void require_no_unexpanded_mark(const std::string& path) {
   if (has_a_numbered_folder) return;
   for (auto part = parts.begin(); part != parts.end(); ++part) {
     const std::string_view mark = unexpanded_mark_in(part->native());
-    const bool is_of_a_frame = std::next(part) == parts.end() ||
-                               mark.find("rame") != std::string::npos ||
-                               mark.find("RAME") != std::string::npos;
-    if (mark.empty() || !is_of_a_frame) continue;
+    if (mark.empty() || (std::next(part) != parts.end() && !speaks_of_a_frame(mark))) continue;
     throw BadInput(
         "{}: Ferry does not expand {}, so every frame would be written here; put #### where its "
         "number is to go",

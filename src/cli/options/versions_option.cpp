@@ -9,10 +9,18 @@
 namespace ferry {
 namespace {
 
+// The tasks may run as several users. Whoever may write the folder could replace the file anyway.
+void open_as_far_as_its_folder(const File& file) {
+  struct stat folder {};
+  if (::stat(std::filesystem::absolute(file.path()).parent_path().c_str(), &folder) == 0)
+    ::fchmod(file.descriptor(), folder.st_mode & DEFFILEMODE);
+}
+
 // It makes an empty file if there is none. Whoever had the lock before may have replaced the file.
 File lock_present_file(const std::filesystem::path& path) {
   for (;;) {
     File file(path, ::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0666));
+    if (file.descriptor() >= 0 && file.size() == 0) open_as_far_as_its_folder(file);
     struct stat locked {};
     if (file.descriptor() < 0 || ::flock(file.descriptor(), LOCK_EX) != 0 ||
         ::fstat(file.descriptor(), &locked) != 0) {
@@ -22,19 +30,12 @@ File lock_present_file(const std::filesystem::path& path) {
   }
 }
 
-void add_to_shared_file(const std::filesystem::path& path, const SourceVersion& read) {
-  check_writable(path);
-  const File file = lock_present_file(path);
-  Bytes before(file.size());
-  file.read_at(0, before);
-  SourceVersion all;
-  try {
-    if (!before.empty()) all = SourceVersion::decode(before);
-  } catch (const BadInput& error) {
-    throw BadInput("{}: {}", path.string(), error.what());
-  }
-  all.add(read);
-  if (const Bytes after = all.encode(); after != before) write_file_atomically(path, after);
+SourceVersion version_in(const File& file) try {
+  Bytes bytes(file.size());
+  file.read_at(0, bytes);
+  return bytes.empty() ? SourceVersion() : SourceVersion::decode(bytes);
+} catch (const BadInput& error) {
+  throw BadInput("{}: {}", file.path().string(), error.what());
 }
 
 // The innermost folder that is the same for every frame.
@@ -71,14 +72,37 @@ void VersionsOption::add_to(CLI::App& command, ShotOptions& shot) {
       ->needs("--frames");
 }
 
-void VersionsOption::share(const ShotOptions& shot, const std::string& scene,
-                           const std::string& output) const {
-  if (!file_.empty()) return add_to_shared_file(file_, shot.all_that_was_read());
-  if (!saved_before_ || output.empty()) return;
+// It is empty if there is none.
+std::filesystem::path VersionsOption::file_for(const std::string& scene,
+                                               const std::string& output) const {
+  if (!file_.empty() || !saved_before_ || output.empty()) return file_;
   const uint64_t launch =
       hash_text(fmt::format("{} {}", *saved_before_, std::filesystem::absolute(scene).string()));
-  add_to_shared_file(common_folder_of(output) / fmt::format(".ferry-versions-{:016x}", launch),
-                     shot.all_that_was_read());
+  return common_folder_of(output) / fmt::format(".ferry-versions-{:016x}", launch);
+}
+
+void VersionsOption::learn(const ShotOptions& shot, const std::string& scene,
+                           const std::string& output) const {
+  const std::filesystem::path path = file_for(scene, output);
+  if (path.empty()) return;
+  check_writable(path);
+  shot.source_version().merge(version_in(lock_present_file(path)));
+}
+
+void VersionsOption::share(const ShotOptions& shot, const std::string& scene,
+                           const std::string& output) const {
+  const std::filesystem::path path = file_for(scene, output);
+  if (path.empty()) return;
+  const File lock = lock_present_file(path);
+  SourceVersion all = version_in(lock);
+  const Bytes before = all.encode();
+  all.add(shot.all_that_was_read());
+  const Bytes after = all.encode();
+  if (after == before) return;
+  AtomicFile next(path);
+  open_as_far_as_its_folder(next.draft());
+  next.draft().append(after);
+  next.commit();
 }
 
 }  // namespace ferry

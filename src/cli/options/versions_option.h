@@ -14,11 +14,16 @@ class VersionsOption {
   // This object and the shot must outlive the parsing of the command line.
   void add_to(CLI::App& command, ShotOptions& shot);
 
-  // Adds what the shot's frames have read to the shared file, if there is one. Throws BadInput, and
-  // adds nothing, if another command has read another version. `output` is the image's pattern.
+  // Has the next reading check all that other commands have put in the shared file, if there is
+  // one. `output` is the image's pattern.
+  void learn(const ShotOptions& shot, const std::string& scene, const std::string& output) const;
+  // Adds what the shot's frames have read to that file. Throws BadInput, and adds nothing, if
+  // another command has read another version.
   void share(const ShotOptions& shot, const std::string& scene, const std::string& output) const;
 
  private:
+  std::filesystem::path file_for(const std::string& scene, const std::string& output) const;
+
   std::string file_;
   std::optional<double> saved_before_;
 };

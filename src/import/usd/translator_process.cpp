@@ -18,6 +18,7 @@ namespace usd {
 namespace {
 
 constexpr int kArchiveDescriptor = 3;
+constexpr int kQuestionsDescriptor = 4;
 
 // A studio's own Python keeps its environment (translator/studio/python.py). With -I, a studio's
 // PYTHONPATH cannot bring another version of the library into the wheel's.
@@ -48,16 +49,22 @@ nlohmann::json request_for(const std::filesystem::path& path, const ImportOption
   return request;
 }
 
-TranslatorProcess::TranslatorProcess(const nlohmann::json& request, std::string file)
+TranslatorProcess::TranslatorProcess(nlohmann::json request, std::string file,
+                                     std::string_view earlier_questions)
     : file_(std::move(file)) {
+  File questions = create_file_in_memory("questions");
+  questions.write_at(0, bytes_of(earlier_questions));
+  if (!earlier_questions.empty()) request["has_earlier_questions"] = true;
   std::vector<std::string> command = python_command();
   command.push_back(fmt::format("/proc/self/fd/{}", kArchiveDescriptor));
   command.push_back(request.dump(-1, ' ', true, nlohmann::json::error_handler_t::replace));
   File archive = create_file_in_memory("translator");
   archive.write_at(0, usd_translator_archive());
-  child_.emplace(std::move(command), std::map<int, const File*>{{STDIN_FILENO, &answers_.first},
-                                                                {STDOUT_FILENO, &*records_.second},
-                                                                {kArchiveDescriptor, &archive}});
+  child_.emplace(std::move(command),
+                 std::map<int, const File*>{{STDIN_FILENO, &answers_.first},
+                                            {STDOUT_FILENO, &*records_.second},
+                                            {kArchiveDescriptor, &archive},
+                                            {kQuestionsDescriptor, &questions}});
   records_.second.reset();
 }
 

@@ -14,7 +14,9 @@ nlohmann::json request_for(const std::filesystem::path& path, const ImportOption
 // One run of the translator, which is ended when this is destroyed. Messages start with `file`.
 class TranslatorProcess {
  public:
-  TranslatorProcess(const nlohmann::json& request, std::string file);
+  // `earlier_questions` are those of the sequence's earlier frames, as SourceVersion lists them.
+  TranslatorProcess(nlohmann::json request, std::string file,
+                    std::string_view earlier_questions = {});
 
   size_t read(std::span<uint8_t> into) const { return read_fully(records_.first, into); }
   void reply(std::string_view line) const;

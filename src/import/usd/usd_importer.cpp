@@ -16,7 +16,8 @@ ImportedShot import_usd(const std::filesystem::path& path, SceneSink& sink, Warn
   if (Readers* const cache = sink.cache())
     memos = std::make_shared<usd::MemoExchange>(*cache, sink.scratch(), request, file, share / 3);
 
-  usd::TranslatorProcess translator(memos ? memos->request() : request, file);
+  usd::TranslatorProcess translator(memos ? memos->request() : request, file,
+                                    options.versions ? options.versions->questions() : "");
   std::optional<ImportedShot> shot = usd::pour_stream(
       [&](std::span<uint8_t> into) { return translator.read(into); }, file, share, sink, warnings,
       [&](std::string_view line) { translator.reply(line); }, memos);

@@ -52,14 +52,19 @@ TEST_F(SourceVersions, OnlyAChangeToWhatWasReadEndsASequence) {
   EXPECT_THROW(read({}), BadInput);
 }
 
-TEST_F(SourceVersions, AnEditThatKeepsTheSizeAndTheTimeIsSeenInAFileOfAnySize) {
+TEST_F(SourceVersions, AFileOfAnySizeMayBeLinkedButNotEditedUnderItsOldTime) {
   for (const uint64_t size :
        {uint64_t{1}, uint64_t{1} << 20, SourceVersion::kMostBytesToDigest + 1}) {
     SourceVersion version;
     save("file", "a");
     fs::resize_file(at("file"), size);
     read(version, {"file"});
-    EXPECT_NO_THROW(read(version, {"file"}));
+    fs::remove(at("backup"));
+    fs::create_hard_link(at("file"), at("backup"));
+    EXPECT_NO_THROW(read(version, {"file"})) << size;
+    fs::permissions(at("file"), fs::perms::owner_all);
+    EXPECT_NO_THROW(read(version, {})) << size;
+    EXPECT_NO_THROW(read(version, {"file"})) << size;
     edit_keeping_size_and_time("file");
     EXPECT_THROW(read(version, {"file"}), BadInput) << size;
   }

@@ -3,6 +3,7 @@
 import json
 import os
 import sys
+import time
 import unittest.mock
 
 from browser import Browser
@@ -50,16 +51,20 @@ class Scripts(SequenceTest):
             unittest.mock.patch.object(launch, "launch") as launched,
         ):
             launch.main()
+        launched_at = time.time()
         command = " ".join([*launched.call_args.args[3], *map(str, SMALL)])
 
         def run_frame(frame, expect):
             cue = {"CUE_IFRAME": str(frame), "CUE_LAYER_ID": "3f2a-91", "CUE_USER": "ann"}
             return self.ferry("-c", command, program="sh", env=variables | cue, expect=expect).stderr
 
+        launched_with = self.walk.stat()
+        self.walk.write_text(self.walk.read_text())
+        wait_until(lambda: self.walk.touch() or self.walk.stat().st_mtime > launched_at, "a later time")
+        self.assertIn("has changed since the sequence began", run_frame(7, 2))
+        os.utime(self.walk, ns=(launched_with.st_atime_ns, launched_with.st_mtime_ns))
         run_frame(7, 0)
         self.assert_same_image("f.7.exr", self.reference(self.walk, *SMALL, "--time", 7))
-        self.walk.write_text(self.walk.read_text())
-        run_frame(8, 0)
         published = write_walk(self.folder / "older.gltf", {0: 1, 2000: 200})
         os.utime(published, (0, 0))
         published.replace(self.walk)

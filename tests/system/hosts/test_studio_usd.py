@@ -181,6 +181,16 @@ class Resolver(MemoTest, UsdTest):
                     self.assertEqual(run.returncode, 2)
         self.ferry("submit", *frames[:-1], "1-3", "--write", "#.exr")
 
+    def test_so_is_one_whose_frames_have_names_of_their_own(self):
+        self.start_farm(1)
+        self.stage(textured("look", "asset:map{frame}.png"), square("card", 0, 0, bound("/look")))
+        self.publish({f"asset:map{frame}.png": "red.png" for frame in "123"})
+        task = ("submit", "stage.usda", "--resolution", "16x8", "--spp", 1, "--versions", "launch", "-o", "#.exr", "--frames")
+        for frame in (1, 2):
+            self.ferry(*task, frame)
+        self.publish({f"asset:map{frame}.png": "green.png" for frame in "123"})
+        self.assertRegex(self.ferry(*task, 3, expect=2).stderr, "asset:map[12].png: has changed since the sequence began")
+
     def test_a_version_that_is_published_during_a_reading_shows_at_the_next(self):
         self.start_farm(1)
         self.publish({"asset:chair": "red.usda"})

@@ -167,7 +167,7 @@ class OnAFarm(FarmTest):
         self.ferry("preview", job, "-o", "preview.exr")
         self.ferry("submit", "flawed", "-o", "by_name.exr")
         self.ferry("render", "flawed", "-o", "fetched.exr")
-        with self.farm.open(f"{self.farm.record['url']}/v1/jobs/{job}/bands/0", timeout=60) as band:
+        with self.farm.open(f"{self.farm.leader()[1]}/v1/jobs/{job}/bands/0", timeout=60) as band:
             self.write("band.exr", base64.b64decode(json.load(band)["exr"]))
         for name in ("first", "again", "preview", "by_name", "fetched", "band"):
             self.assertEqual(allowed_in(self, f"{name}.exr"), COUNTS, name)

@@ -60,7 +60,8 @@ class FramePatterns(FarmTest):
                 self.assert_fails([command[0], *self.order, *command[1:], name], "Ferry does not expand")
         self.assert_fails(["render", *self.order, "--time", 1, "-o", "f.#.exr", "--stats", "f.<ENDFRAME>.json"], "does not expand <ENDFRAME>")
         self.assertEqual((self.status()["jobs"], self.status()["scenes"]), ([], []))
-        for name in ("take#2.exr", "icon@2x.exr", "50%denoised.exr", "$SHOT.#.exr"):
+        (self.folder / "@caramel").mkdir()
+        for name in ("take#2.exr", "@caramel/f.exr", "icon@2x.exr", "50%denoised.exr", "$SHOT.#.exr"):
             self.ferry("render", *self.order, "--time", 1, "-o", name)
 
     def test_a_pattern_with_no_frame_is_refused_before_any_work(self):

@@ -144,9 +144,12 @@ class Tasks(VersionTest):
         self.start_farm(1)
         self.ferry("push", self.still, "--name", "set", "--time", 0)
         shot = self.pan[-1]
-        launch, text = ("--shot", shot, "--versions", "launch"), shot.read_text()
+        (self.folder / "shared").mkdir()
+        (self.folder / "shared").chmod(0o770)
+        launch, text = ("--shot", shot, "--versions", "shared/launch"), shot.read_text()
         at_once = [self.start("submit", "set", *TINY, "--frames", frame, "--detach", *launch) for frame in range(1, 5)]
         self.assertEqual([task.wait() for task in at_once], [0] * 4)
+        self.assertEqual((self.folder / "shared/launch").stat().st_mode & 0o777, 0o660, "another user's task must lock it")
         shot.write_text(text.replace("20,", "30,"))
         self.assertIn(f"pan.json: {CHANGED}", self.task(5, *launch, scene="set", expect=2))
         shot.write_text(text)

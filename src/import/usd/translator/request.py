@@ -16,6 +16,7 @@ class Request:
     passes: Sequence[str] = ()  # Each is the name or the path of a RenderPass, and gives a shot.
     settings: str = ""  # Likewise, of the RenderSettings for all the shots.
     layers: Sequence[str] = ()  # To bake, besides those of the render variables: see shot/baked_layers.py.
+    has_earlier_questions: bool = False  # See composition/earlier_assets.py.
     memory: int = 1 << 30  # Above this many resident bytes, payloads that have been read are unloaded.
     threads: int = 1  # So many processes may share the walk.
     scratch: str = ""  # An empty folder, if Ferry keeps memos. Geometry is then spooled there.

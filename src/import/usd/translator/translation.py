@@ -6,6 +6,7 @@ import pathlib
 
 from pxr import Usd, Work
 
+from composition.earlier_assets import resolve_earlier_assets
 from composition.hidden import loading_each_payload
 from composition.stage import Stage
 from composition.traversal import Traversal
@@ -125,6 +126,8 @@ def _write_shots(world: World, passes: list[Pass]) -> None:
         }
 
     first, *later = map(fields_of, passes)
+    if context.request.has_earlier_questions:
+        resolve_earlier_assets()
     stage.check_files()  # Hidden prims and expressions may have loaded payloads.
     counts = {"units": world.memos.units, "units_read": world.memos.units - world.memos.replayed} if world.memos else {}
     context.stream.write("shot", **first, later_passes=later, files=files, layers=context.layers, is_animated=stage.is_animated, **counts)

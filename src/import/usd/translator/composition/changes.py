@@ -13,6 +13,7 @@ from stream import Stream
 from studio.plugins import has_resolver, is_file
 
 ASSET_IN_TEXT = re.compile(r"@([^@]*?)(?::SDF_FORMAT_ARGS:[^@]*)?@")
+OF_AN_ASSET = "the asset "  # It starts a question that was put to a resolver.
 UDIM_MARK = re.compile(r"<UDIM>|<udim>|%\(UDIM\)d|<UVTILE>|<uvtile>")
 STRAY_BYTE = re.compile("[\udc80-\udcff]")  # Python puts these in a path that is not UTF-8, which no record can hold.
 
@@ -57,7 +58,7 @@ def note_missing(name: str, user: str) -> None:
 def note_resolution(identifier: str, resolved: str) -> None:
     """Notes the answer of a studio's resolver that was used."""
     if has_resolver() and resolved:
-        note_answer(identifier, resolved)
+        note_answer(OF_AN_ASSET + identifier, resolved)
 
 
 def note_answer(question: str, answer: str) -> None:
