@@ -182,14 +182,18 @@ class Resolver(MemoTest, UsdTest):
         self.ferry("submit", *frames[:-1], "1-3", "--write", "#.exr")
 
     def test_so_is_one_whose_frames_have_names_of_their_own(self):
-        self.start_farm(1)
+        """A push would ask about the frame before for the sake of its memo, and `render` has none."""
         self.stage(textured("look", "asset:map{frame}.png"), square("card", 0, 0, bound("/look")))
-        self.publish({f"asset:map{frame}.png": "red.png" for frame in "123"})
-        task = ("submit", "stage.usda", "--resolution", "16x8", "--spp", 1, "--versions", "launch", "-o", "#.exr", "--frames")
-        for frame in (1, 2):
-            self.ferry(*task, frame)
-        self.publish({f"asset:map{frame}.png": "green.png" for frame in "123"})
-        self.assertRegex(self.ferry(*task, 3, expect=2).stderr, "asset:map[12].png: has changed since the sequence began")
+        names = [f"asset:map{frame}.png" for frame in range(1, 1000)]
+        self.publish(dict.fromkeys(names, "red.png"))
+        self.publish(dict.fromkeys(names, "green.png"), "next")
+        run = self.start("render", "stage.usda", "--resolution", "16x8", "--spp", 1, "--frames", "1-999", "-o", "#.exr")
+        wait_until((self.folder / "1.exr").exists, "the first frame")
+        os.rename(self.folder / "next", self.folder / "catalog")
+        last = len(list(self.folder.glob("*.exr"))) + 3
+        wait_until(lambda: run.poll() is not None or (self.folder / f"{last}.exr").exists(), "its end, or later frames")
+        self.assertEqual(run.poll(), 2)
+        self.assertRegex(run.communicate()[1], r"asset:map\d+.png: has changed since the sequence began")
 
     def test_a_version_that_is_published_during_a_reading_shows_at_the_next(self):
         self.start_farm(1)
