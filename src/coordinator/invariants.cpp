@@ -1,6 +1,7 @@
 #include "coordinator/invariants.h"
 
 #include "coordinator/leader.h"
+#include "coordinator/sequences/frame_sizes.h"
 
 namespace ferry {
 namespace {
@@ -217,8 +218,7 @@ void Invariants::check(const SequenceBoard& sequences, const JobBoard& board) {
            "an unfinished sequence keeps a place in the queue");
     for (const uint32_t job : rooms.jobs_of(number)) {
       const pb::JobRecord* frame = board.record_of(job);
-      expect(frame != nullptr && frame->film_bytes() <= room->second.film_bytes &&
-                 frame->tiles() <= room->second.tiles,
+      expect(frame != nullptr && !needs_more_room(size_of(*frame), size_of(room->second.largest)),
              "each frame fits in the room that its sequence keeps");
     }
     extras[record.artist()] += max(sequence.count_queued(), 1U) - 1;

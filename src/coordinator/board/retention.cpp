@@ -177,11 +177,12 @@ Retention::Backlogs Retention::backlogs(const std::map<uint32_t, pb::JobRecord>&
   };
   for (const auto& [number, job] : jobs_) {
     if (!job.has_ended() && job.needs_tracing() && !holds_no_room(job) && number != but)
-      count(job.record().artist(), job.record().film_bytes());
+      count(job.record().artist(), room_taken_by(job.intended(), membership_));
   }
-  for (const auto& [number, record] : arriving) count(record.artist(), record.film_bytes());
+  for (const auto& [number, record] : arriving)
+    count(record.artist(), room_taken_by(record, membership_));
   for (const UnusedRoom& room : unused_rooms(arriving)) {
-    if (room.film_bytes > 0 && room.sequence != but) count(room.tenant.artist, room.film_bytes);
+    if (room.bytes > 0 && room.sequence != but) count(room.tenant.artist, room.bytes);
   }
   return backlogs;
 }
@@ -207,12 +208,17 @@ std::optional<Tenant> Retention::tenant_of(const Job& job) const {
     const double most = seconds(kLongestGuess);
     const double end = job.estimate() ? min(job.estimate()->end, most) : most;
     tenant.ends_in = Duration(static_cast<int64_t>(1e6 * end));
+    if (!holds_no_room(job)) {
+      tenant.passing_bytes = room_taken_by(job.intended(), membership_) - image_bytes(job);
+      tenant.image_bytes += tenant.passing_bytes;
+    }
   }
   return tenant;
 }
 
 Tenant Retention::tenant_of(const pb::JobRecord& arriving) const {
-  return {arriving.artist(), arriving.film_bytes() + shots_.bytes_charged_to(arriving.number()),
+  return {arriving.artist(),
+          room_taken_by(arriving, membership_) + shots_.bytes_charged_to(arriving.number()),
           kLongestGuess, context_.options.limits.keep_images, arriving.tiles()};
 }
 
@@ -221,7 +227,7 @@ std::vector<Retention::UnusedRoom> Retention::unused_rooms(
   const auto unfinished = [&](uint32_t number) -> const pb::JobRecord* {
     if (arriving.contains(number)) return &arriving.at(number);
     const auto job = jobs_.find(number);
-    return job == jobs_.end() || job->second.is_ending() ? nullptr : &job->second.record();
+    return job == jobs_.end() || job->second.is_ending() ? nullptr : &job->second.intended();
   };
   std::vector<UnusedRoom> unused;
   for (const auto& [number, room] : sequences.all()) {
@@ -229,18 +235,22 @@ std::vector<Retention::UnusedRoom> Retention::unused_rooms(
     if (room.has_ended) {
       tenant.kept_for = context_.options.limits.keep_images;
     } else {
-      tenant = {room.artist, room.film_bytes, kLongestGuess, {}, room.tiles};
+      tenant = {room.artist,
+                room_taken_by(room.largest, membership_),
+                kLongestGuess,
+                {},
+                room.largest.tiles()};
     }
     for (const uint32_t job : sequences.jobs_of(number)) {
       const pb::JobRecord* record = unfinished(job);
       if (record == nullptr) continue;
       tenant.jobs = 0;
-      tenant.image_bytes -= min(tenant.image_bytes, record->film_bytes());
+      tenant.image_bytes -= min(tenant.image_bytes, room_taken_by(*record, membership_));
       tenant.tiles -= min<uint64_t>(tenant.tiles, record->tiles());
     }
-    const uint64_t film_bytes = tenant.image_bytes;
+    const uint64_t bytes = tenant.image_bytes;
     tenant.image_bytes += shots_.bytes_charged_to(number);
-    unused.push_back({number, film_bytes, tenant});
+    unused.push_back({number, bytes, tenant});
   }
   return unused;
 }
@@ -325,7 +335,7 @@ void Retention::check_size_of(const pb::JobRecord& record, const HeldScene* scen
              !why.empty()) {
     throw BadInput("{}", why);
   }
-  const uint64_t bytes = record.film_bytes() + shots_.bytes_wanted_by(record);
+  const uint64_t bytes = room_taken_by(record, membership_) + shots_.bytes_wanted_by(record);
   if (const uint64_t most = context_.options.limits.image_bytes; bytes > most) {
     throw BadInput("the image and its shot would take about {}, and the farm keeps {} at most",
                    format_size(bytes), format_size(most));
@@ -337,7 +347,7 @@ void Retention::check_room_for(const pb::JobRecord& record,
                                const HeldScene* scene) const {
   check_size_of(record, scene);
   const JobLimits& stated = context_.options.limits;
-  const uint64_t bytes = record.film_bytes() + shots_.bytes_wanted_by(record);
+  const uint64_t bytes = room_taken_by(record, membership_) + shots_.bytes_wanted_by(record);
   if (fits_beside_the_census(record, bytes)) return;
   JobLimits most = limits(membership_.writable());
   most.tiles = stated.tiles;
@@ -386,8 +396,9 @@ void Retention::check_disks_for(const pb::JobRecord& record, uint64_t bytes,
   uint64_t kept = 0;
   if (context_.store.exists()) {
     const auto old = jobs_.find(record.supersedes());
-    const bool takes_its_place = old != jobs_.end() && !old->second.is_ending() &&
-                                 record.film_bytes() <= old->second.record().film_bytes();
+    const bool takes_its_place =
+        old != jobs_.end() && !old->second.is_ending() &&
+        room_taken_by(record, membership_) <= room_taken_by(old->second.record(), membership_);
     if (backlogs.by_artist.contains(record.artist()) && !takes_its_place)
       own = backlogs.by_artist.at(record.artist());
     for (const auto& [number, job] : jobs_) {

@@ -73,8 +73,8 @@ class Retention {
   // The part of a sequence's room that none of its unfinished jobs has.
   struct UnusedRoom {
     uint32_t sequence;
-    uint64_t film_bytes;
-    Tenant tenant;  // With the sequence's shots and images as well.
+    uint64_t bytes;  // For its frame to write.
+    Tenant tenant;   // With the sequence's shots and images as well.
   };
 
   std::vector<UnusedRoom> unused_rooms(const std::map<uint32_t, pb::JobRecord>& arriving) const;

@@ -5,6 +5,8 @@
 #include <set>
 #include <string>
 
+#include "protocol/records.pb.h"
+
 namespace ferry {
 
 // The room that sequences were given at their submits. A sequence is admitted as one job of the
@@ -15,12 +17,10 @@ class SequenceRooms {
  public:
   struct Room {
     std::string artist;
-    std::string scene;         // Of its first frame.
-    bool has_ended = false;    // It is then charged only for the shots and images that it keeps.
-    uint64_t frame_bytes = 0;  // This and the next two are as in a job's record.
-    uint64_t film_bytes = 0;
-    uint64_t tiles = 0;
-    uint64_t paths = 0;  // Of the frames that are ready to become jobs.
+    std::string scene;       // Of its first frame.
+    bool has_ended = false;  // It is then charged only for the shots and images that it keeps.
+    pb::JobRecord largest;   // It has only the sizes.
+    uint64_t paths = 0;      // Of the frames that are ready to become jobs.
   };
 
   // By the sequences' numbers.

@@ -97,10 +97,7 @@ std::optional<uint32_t> Drainer::job_that_needs(
   }
   for (const auto& [place, later] : board_.held_for_later()) {
     if (!board_.rooms().is_unfinished(place.first)) continue;
-    const SequenceRooms::Room& kept = board_.rooms().all().at(place.first);
-    pb::JobRecord largest;
-    largest.set_frame_bytes(kept.frame_bytes);
-    largest.set_film_bytes(kept.film_bytes);
+    const pb::JobRecord& largest = board_.rooms().all().at(place.first).largest;
     if (needs_them(largest, &library_.scenes().at(later.first.scene()))) return place.first;
   }
   return std::nullopt;

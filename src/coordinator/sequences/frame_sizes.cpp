@@ -17,7 +17,7 @@ pb::FrameSizes::Size size_of_shot(const Shot& shot, uint64_t bytes_without_a_cac
 }
 
 uint64_t disk_bytes_of(const pb::FrameSizes::Size& size) {
-  return size.film_bytes() + size.training_bytes();
+  return size.film_bytes() + size.training_bytes() + size.light_cache_bytes();
 }
 
 }  // namespace
@@ -69,6 +69,7 @@ pb::FrameSizes::Size size_of(const pb::JobRecord& job) {
   size.set_frame_bytes(job.frame_bytes());
   size.set_film_bytes(job.film_bytes());
   size.set_training_bytes(job.training_bytes());
+  size.set_light_cache_bytes(job.light_cache_bytes());
   size.set_tiles(job.tiles());
   return size;
 }
@@ -77,18 +78,21 @@ void widen(pb::FrameSizes::Size& size, const pb::FrameSizes::Size& other) {
   size.set_frame_bytes(max(size.frame_bytes(), other.frame_bytes()));
   size.set_film_bytes(max(size.film_bytes(), other.film_bytes()));
   size.set_training_bytes(max(size.training_bytes(), other.training_bytes()));
+  size.set_light_cache_bytes(max(size.light_cache_bytes(), other.light_cache_bytes()));
   size.set_tiles(max(size.tiles(), other.tiles()));
   size.set_bytes_to_finish(max(size.bytes_to_finish(), other.bytes_to_finish()));
 }
 
 bool needs_more_room(const pb::FrameSizes::Size& size, const pb::FrameSizes::Size& than) {
-  return disk_bytes_of(size) > disk_bytes_of(than) || size.tiles() > than.tiles();
+  return size.film_bytes() > than.film_bytes() || size.training_bytes() > than.training_bytes() ||
+         size.light_cache_bytes() > than.light_cache_bytes() || size.tiles() > than.tiles();
 }
 
 pb::JobRecord with_size(pb::JobRecord job, const pb::FrameSizes::Size& size) {
   job.set_frame_bytes(size.frame_bytes());
   job.set_film_bytes(size.film_bytes());
   job.set_training_bytes(size.training_bytes());
+  job.set_light_cache_bytes(size.light_cache_bytes());
   job.set_tiles(size.tiles());
   return job;
 }

@@ -23,9 +23,7 @@ void Sequence::keep_room() {
   room.artist = intended_.artist();
   room.scene = intended_.scene();
   room.has_ended = has_ended();
-  room.frame_bytes = intended_.sizes().largest().frame_bytes();
-  room.film_bytes = intended_.sizes().largest().film_bytes();
-  room.tiles = intended_.sizes().largest().tiles();
+  room.largest = with_size({}, intended_.sizes().largest());
   room.paths = 0;
   if (is_ending() || record().paused() || !has_frames_to_finish()) return;
   const auto has_no_job = [](const auto& entry) {

@@ -38,6 +38,12 @@ class WhatCanNeverFit(AdmissionTest):
         self.assertIn("on every worker", self.ferry("refine", draft, "--spp", 24, "--detach", expect=2).stderr)
         self.ferry("refine", draft, "--spp", 2)
 
+    def test_a_later_frames_training_counts_against_the_room_for_images(self):
+        self.start_writing_farm(2, memory="512MB")
+        self.give_coordinators("--image-space", "4MB")
+        keyed = self.lit(light_cache={"keys": {"1": "off", "3": "on"}}, light_cache_paths=1 << 20)
+        self.assertIn("the farm keeps 4.00 MB at most", self.refusal(*keyed, *TINY, frames="1-3"))
+
     def test_a_frame_that_nobody_can_denoise_is_refused(self):
         self.wheel_python("denoiser")
         self.start_writing_farm(2)
