@@ -8,12 +8,15 @@ import os
 import random
 import struct
 
-from usd_stages import BINDS, at, colored, glowing, material, prim, shader
+from usd_stages import at, colored, glowing, material, prim, shader
 
 ASSETS = 5  # Each refers only to later ones.
 GROUPS = [f"g{number}" for number in range(7)]
 PARTS = ("a", "b")
 MTLX = '<materialx version="1.38" xmlns:xi="http://www.w3.org/2001/XInclude">{}</materialx>'
+IDENTITY = "((1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1))"
+SCHEMAS = 'prepend apiSchemas = ["MaterialBindingAPI", "CollectionAPI:some"]'
+SKEL = 'prepend apiSchemas = ["SkelBindingAPI"]'
 SEARCH_PATH = ("show", "library")
 GATE = "gate.usda"  # A payload that nothing else depends on.
 
@@ -121,7 +124,9 @@ class BlindShow:
         moved = self.maybe("root relocates", 2, *(f"relocates = {{\n</{source}/b>: </{target}/moved>\n}}" for source, target in (("g0", "g3"), ("g4", "g1"), ("lib", "g5"))))
         variables = self.maybe("root variables", 2, 'expressionVariables = {\nstring DETAIL = "lo"\n}')
         lens = f"double shutter:open = 0\ndouble shutter:close = {self.pick('root shutter', 0, 0.5)}"
-        return layer(prim("Camera", "camera", lens, at(0, 0, 30)), prim("DistantLight", "sun"), metadata=f"subLayers = [{layers}]\n{moved}\n{variables}")
+        lit = self.maybe("root lit", 2, *(f"uniform bool collection:lightLink:includeRoot = 0\n{members}" for members in self.members("lightLink", "/g1", "/g2/a", "/g5/b/a")))
+        sun = self.pick("root sun", prim("DistantLight", "sun", lit), prim("DistantLight", "sun", lit), "")
+        return layer(prim("Camera", "camera", lens, at(0, 0, 30)), sun, metadata=f"subLayers = [{layers}]\n{moved}\n{variables}")
 
     def world(self, name):
         """The set defines the groups, and the layer of edits says little."""
@@ -149,7 +154,8 @@ class BlindShow:
         parts = [self.part(f"{key} {part}", part, number + 1, 1, "/it", "/it/_own") for part in PARTS]
         shapes = "".join(f'"{variant}" {{\n' + prim("Cube", "v", self.tint(f"{key} {variant}"), f"double size = {size}") + "}\n" for variant, size in (("x", 1), ("y", 2)))
         own = prim("", "_own", self.looks_of(f"{key} class", 2, "/it"), prim("Cube", "c", self.tint(f"{key} class c")), specifier="class")
-        extra = self.maybe(f"{key} extra", 3, prim("SphereLight", "bulb"), prim("Camera", "eye"), prim("Cube", "c"))
+        scatter = prim("PointInstancer", "c", "rel prototypes = [</it/a>, </it/_own/c>]\nint[] protoIndices = [0, 1]\npoint3f[] positions = [(0, 2, 0), (1, 2, 0)]")
+        extra = self.maybe(f"{key} extra", 2, prim("SphereLight", "bulb"), prim("Camera", "eye"), prim("Cube", "c"), scatter, self.rig(key))
         has_variants = self.pick(f"{key} variants", 0, 1)
         metadata = "\n".join([self.maybe(f"{key} inherits", 2, "inherits = </_shared>"), self.clips(key, 1), 'variantSets = "shape"\nvariants = {\nstring shape = "x"\n}' * has_variants])
         body = self.material(key), own, *parts, extra, f'variantSet "shape" = {{\n{shapes}}}' * has_variants
@@ -179,7 +185,7 @@ class BlindShow:
     def switches(self, key, rarity, own_class):
         classes = [f"{arc} = <{path}>" for arc in ("inherits", "specializes") for path in ("/_shared", own_class)]
         variant = self.maybe(f"{key} variant", 3 * rarity, 'variants = {\nstring shape = "y"\n}')
-        return "\n".join([BINDS, self.maybe(f"{key} class", 3 * rarity, *classes), variant, self.maybe(f"{key} active", 14 * rarity, "active = false"), self.clips(key, rarity)])
+        return "\n".join([SCHEMAS, self.maybe(f"{key} class", 3 * rarity, *classes), variant, self.maybe(f"{key} active", 14 * rarity, "active = false"), self.clips(key, rarity)])
 
     def clips(self, key, rarity):
         listed = 'asset[] assetPaths = [@{}@]\ndouble2[] active = [(0, 0)]'
@@ -195,7 +201,21 @@ class BlindShow:
         shown = self.maybe(f"{key} shown", 7 * rarity, 'token visibility = "invisible"', 'token visibility.timeSamples = {1: "invisible", 3: "inherited"}', 'uniform token purpose = "proxy"')
         targets = [f"{looks}/look"] + (["/lib/look", "/g3/look"] if looks == "/looks" else [])
         binding = self.maybe(f"{key} binding", 2 * rarity, *(f"rel material:binding = <{target}>" for target in targets)) if looks else ""
+        chosen = f"\nrel material:binding:collection:some = [<.collection:some>, <{looks}/look>]"
+        binding += "\n" + self.maybe(f"{key} collection", 6 * rarity, *(members + chosen for members in self.members("some", "a", "b/a"))) if looks and "class" not in key else ""
         return "\n".join([place, shown, binding, self.tint(key) if self.maybe(f"{key} tinted", 2 * rarity, 1) else ""])
+
+    def members(self, collection, *paths):
+        rules = [f"rel collection:{collection}:includes = <{path}>" for path in paths]
+        return [*rules, f'pathExpression collection:{collection}:membershipExpression = "{paths[0]}//{{isa:Cube}}"']
+
+    def rig(self, key):
+        joints = f'uniform token[] joints = ["hip"]\nuniform matrix4d[] bindTransforms = [{IDENTITY}]\nuniform matrix4d[] restTransforms = [{IDENTITY}]'
+        hip = self.pick(f"{key} pose", " = [(1, 0, 0)]", " = [(2, 0, 0)]", ".timeSamples = {1: [(0, 0, 0)], 4: [(1, 1, 0)]}")
+        pose = f'uniform token[] joints = ["hip"]\nfloat3[] translations{hip}\nquatf[] rotations = [(1, 0, 0, 0)]\nhalf3[] scales = [(1, 1, 1)]'
+        skin = 'rel skel:skeleton = <../bones>\nint[] primvars:skel:jointIndices = [0]\nfloat[] primvars:skel:jointWeights = [1]'
+        bones = prim("Skeleton", "bones", joints, "rel skel:animationSource = <../walk>", metadata=SKEL)
+        return prim("SkelRoot", "c", bones, prim("SkelAnimation", "walk", pose), prim("Cube", "skin", skin, metadata=SKEL))
 
     def tint(self, key):
         return colored((self.pick(f"{key} tint", 0.2, 0.4, 0.6), 0, 0))
