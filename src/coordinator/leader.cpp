@@ -68,8 +68,8 @@ std::string describe_wait(const std::vector<WorkerNumber>& workers, const Member
 }  // namespace
 
 Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-               Election& election, StoreLink& store, const Election::Entries& entries,
-               std::function<void(Gathering)> on_gathered)
+               Election& election, Metadata& metadata, StoreLink& store,
+               const Election::Entries& entries, std::function<void(Gathering)> on_gathered)
     : context_{options,
                runtime,
                endpoint,
@@ -106,6 +106,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
   Election::Writes farm = {{FarmState::kKey, context_.farm.serialized()}};
   context_.numbers.record_the_early(farm);
   context_.history.write(std::move(farm), [this] { farm_recorded_ = true; });
+  outputs_choice_.emplace(context_, metadata, entries);
   runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
 }
 
@@ -406,7 +407,7 @@ void Leader::review_jobs() {
 // Only if etcd has gone back in time can a count have been shown that is not recorded.
 void Leader::review_arrears() {
   const bool is_late = context_.runtime.now() >= arrears_due_ - kTimeToRecordLoneArrears &&
-                       context_.farm.has_forgotten_scenes();
+                       context_.farm.has_gone_back();
   bool has_any = false;
   for (const auto& [number, job] : board_.open_jobs()) {
     if (!job->has_arrears()) continue;
