@@ -4,7 +4,7 @@
 
 **How it showed.** A group of instances was copied by an internal reference. After the copy was moved, `submit` and `render` gave different pixels.
 
-**Found by.** An independent tester's blind edits. The repository's own [blind edits](../memos-of-what-was-read.md#blind-edits) then found the second and third causes.
+**Found by.** An independent tester's blind edits. The repository's own [blind edits](../memos-of-what-was-read.md#blind-edits) then found the other three causes.
 
 **Cause.** Each was a result that depended on what a process had read before.
 
@@ -20,6 +20,6 @@
 3. `composition/hidden.py` loads those payloads.
 4. The unit looks at those prims itself, so the short cut no longer changes an answer.
 
-**Test.** `system.usd_stale_memos.BetweenPushes` and `Cores`, and `system.usd_blind_edits`. The first three causes each have a case that was seen to fail. The fourth was found by reading, and no stage has shown it.
+**Test.** `system.usd_stale_memos.BetweenPushes` and `Cores`, and `system.usd_blind_edits`. Each cause has a case that was seen to fail without the fix.
 
 **Cost.** An instance with several arcs gives its scene another id than before, and other noise where a surface is partly opaque.

@@ -85,7 +85,8 @@ class BlindShow:
 
     def files(self):
         self.choices = set()
-        files = {"assets": Link("published/latest"), "published/latest": Link(self.pick("the link", "v1", "v2")), GATE: layer(prim("Scope", "it"))}
+        files = {"assets": Link("published/latest"), "published/latest": Link(self.pick("the link", "v1", "v2"))}
+        files |= dict.fromkeys((GATE, "fence.usda"), layer(prim("Scope", "it")))
         for number in range(ASSETS):
             for place in (".", "library", "show", "published/v1", "published/v2"):
                 if place != "show" or self.pick(f"{number} nearer", 0, 0, 1):
@@ -113,6 +114,7 @@ class BlindShow:
             keys = {time: self.pick(f"{place} {name} {time} key", 1, 2, 3) for time in ((int(name[-1]),) if "sim" in name else (1, 4))}
             part = prim("", "a", f"double size.timeSamples = {keys}", specifier="over")
             add(f"{name}.usda", name in ("sim.1", "sim.3", "sim.4"), layer(prim("", "it", f"double size.timeSamples = {keys}", part, specifier="over")))
+        add("manifest.usda", False, layer(prim("", "it", "double size", prim("", "a", self.pick(f"{place} manifest", "double size", ""), specifier="over"), specifier="over")))
         base = self.pick(f"{place} document", 0.2, 0.4, 0.6)
         add("shared.mtlx", False, MTLX.format(f'<standard_surface name="metal" type="surfaceshader"><input name="base" type="float" value="{base}"/></standard_surface>'))
         add("look.mtlx", False, MTLX.format('<xi:include href="shared.mtlx"/><surfacematerial name="M" type="material"><input name="surfaceshader" type="surfaceshader" nodename="metal"/></surfacematerial>'))
@@ -135,17 +137,19 @@ class BlindShow:
         prims = []
         for number, group in enumerate(GROUPS):
             key = f"{name} {group}"
-            copies = [f"references = </{other}{part}>" for other in GROUPS[:number] for part in ("", "/a")]
+            copies = [f"references = </{other}>" for other in GROUPS[:number]] + ["references = </g0/a>"] * (number // 2)
             arcs = self.maybe(f"{key} copy", 4 * rarity, *copies) if copies else ""
             arcs = arcs or self.arc(key, 0, rarity)
-            parts = [self.part(f"{key} {part}", part, 0, rarity, "/looks", "/lib/_own") for part in PARTS if self.maybe(f"{key} {part} over", 2 * rarity, 1)]
+            parts = [self.part(f"{key} {part}", part, 0, rarity, "/looks", "/lib/_own") for part in PARTS if f"{key} {part}" == "set g0 a" or self.maybe(f"{key} {part} over", 2 * rarity, 1)]
             metadata = "\n".join([arcs, self.switches(key, rarity, "/lib/_own")])
+            # An empty payload ends a run of siblings, and enough of them bring in the assistants.
+            prims += [prim("Scope", f"before_{group}", metadata="payload = @./fence.usda@</it>")] * is_set
             prims.append(prim("Xform" if is_set else "", group, self.looks_of(key, rarity, "/looks"), *parts, metadata=metadata, specifier=specifier))
         if is_set:
-            prims.insert(self.pick("set gate", *range(len(GROUPS))), prim("Scope", "gate", metadata=f"payload = @./{GATE}@</it>"))
+            prims.insert(self.pick("set gate", *range(len(prims))), prim("Scope", "gate", metadata=f"payload = @./{GATE}@</it>"))
             prims.append(prim("Xform", "lib", metadata=f"payload = @./asset{self.pick('set library', 2, 3, 4)}.usda@</it>"))
             prims.append(prim("Scope", "looks", self.material("set")))
-            choice = self.pick("set prototype", "/lib/a", "/g0", "/_shared/a", "/g2/a")
+            choice = self.pick("set prototype", "/lib/a", "/g0/a", "/_shared/a", "/g2")
             prims.append(prim("PointInstancer", "scatter", f"rel prototypes = <{choice}>\nint[] protoIndices = [0, 0]\npoint3f[] positions = [(0, 5, 0), (3, 5, 0)]"))
         part = prim("Cube", "a", self.tint(f"{name} class a"), specifier=specifier)
         return [*prims, prim("", "_shared", self.looks_of(f"{name} class", 2, ""), part, specifier="class")]
@@ -189,10 +193,12 @@ class BlindShow:
 
     def clips(self, key, rarity):
         listed = 'asset[] assetPaths = [@{}@]\ndouble2[] active = [(0, 0)]'
+        several = "asset[] assetPaths = [@./sim.2.usda@, @./clip.usda@, @shared_clip.usda@, @./sim.4.usda@]\ndouble2[] active = [(0, 0), (2.25, 1), (4, 2), (5, 3)]"
         template = 'string templateAssetPath = "./sim.#.usda"\ndouble templateStartTime = 1\ndouble templateEndTime = 4\ndouble templateStride = 1'
-        if not (files := self.maybe(f"{key} clips", 6 * rarity, listed.format("./clip.usda"), listed.format("shared_clip.usda"), template)):
+        if not (files := self.maybe(f"{key} clips", 6 * rarity, listed.format("./clip.usda"), listed.format("shared_clip.usda"), several, template)):
             return ""
         name = self.pick(f"{key} set", "default", "fix")
+        files += self.maybe(f"{key} manifest", 2, "\nasset manifestAssetPath = @./manifest.usda@")
         return f'clips = {{\ndictionary {name} = {{\n{files}\nstring primPath = "/it"\n}}\n}}\n' + self.maybe(f"{key} sets", 2, f'clipSets = ["{name}"]')
 
     def looks_of(self, key, rarity, looks):

@@ -101,6 +101,21 @@ class OneCommand(VersionTest):
         code, said = self.render_with(self.save_alike, "stage.usda")
         self.assertEqual(code, 0, said)
 
+    def test_nor_does_a_clip_that_a_simulation_writes_for_a_later_frame(self):
+        def simulate(*frames):
+            for frame in frames:
+                self.layer(f"sim.{frame}.usda", prim("Cube", "it", f"double size.timeSamples = {{{frame}: {frame}}}"))
+
+        listed = f"asset[] assetPaths = [{', '.join(f'@./sim.{n}.usda@' for n in range(1, 10))}]\ndouble2[] active = {[(n + 1, n) for n in range(9)]}"
+        template = 'string templateAssetPath = "./sim.#.usda"\ndouble templateStartTime = 1\ndouble templateEndTime = 9\ndouble templateStride = 1'
+        self.layer("manifest.usda", prim("Cube", "it", "double size"))
+        simulate(*range(1, 8))
+        for later, files in ((8, listed), (9, template)):
+            clips = f'clips = {{\ndictionary default = {{\n{files}\nasset manifestAssetPath = @./manifest.usda@\nstring primPath = "/it"\n}}\n}}'
+            self.stage(SUN, prim("Cube", "it", "double size", metadata=clips))
+            code, said = self.render_with(lambda later=later: simulate(later), "stage.usda")
+            self.assertEqual(code, 0, said)
+
     def test_the_images_of_a_shots_keys_are_of_one_set(self):
         def paint(value, *frames):
             for frame in frames:

@@ -183,6 +183,15 @@ class BetweenPushes(StaleTest):
         write(2)
         self.assert_shows(lambda: write(3))
 
+    def test_a_shape_whose_subset_varies_is_no_longer_after_something_animated(self):
+        def write(keys):
+            self.layer("first.usda", prim("Xform", "it", prim("Cube", "box", f"double size{keys}")))
+
+        self.layer("second.usda", prim("Xform", "it", prim("Cube", "die", prim("GeomSubset", "part", "int[] indices.timeSamples = {1: [0], 2: [1]}"))))
+        self.stage(placed("first", "./first.usda"), placed("second", "./second.usda", at(4, 0)))
+        write(".timeSamples = {1: 1, 2: 2}")
+        self.assert_shows(lambda: write(" = 3"), "--time", 1)
+
 
 class WhatIsSaid(StaleTest):
     SHAPES = 'variantSet "shape" = {\n"x" {\n' + square("x") + '}\n"y" {\n' + square("y", size=2) + "}\n}"

@@ -70,6 +70,7 @@ class Findings:
     needs: set[str] = field(default_factory=set)
     searches: set[Search] = field(default_factory=set)  # See composition/searches.py.
     tile_sets: set[TileSet] = field(default_factory=set)
+    idle_clips: set[Search] = field(default_factory=set)  # Those of other times. Its key covers them, though they were not read.
     # Whether it may depend on something that is not noted here, or was in trouble. Such a unit gets no memo.
     is_fickle: bool = False
     shared: set[str] = field(default_factory=set)  # The keys of the materials, tables and prototypes that it uses.

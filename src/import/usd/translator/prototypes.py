@@ -124,9 +124,9 @@ class SceneWriter(ItemWriter):
     def _own_items(self, prim, scope):
         context, kind = self._context, type_of(prim)
         refuse_applied_schemas(context, prim)
+        for subset in [child for child in prim.GetChildren() if child.GetTypeName() == "GeomSubset"]:  # They may make it count as animated.
+            context.stage.load(subset)
         if kind in ("Mesh", "BasisCurves"):
-            for subset in filter(UsdGeom.Subset, prim.GetChildren()):  # They may make it count as animated.
-                context.stage.load(subset)
             looks = [self._looks.of(prim, scope, subset) for subset in shown_subsets(context, prim)]
             yield Surface(prim, scope, looks)
         elif kind in SHAPES:

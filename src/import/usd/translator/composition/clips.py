@@ -31,13 +31,14 @@ class _ClipSet:
 
     @property
     def manifest(self) -> tuple[str, ...]:
-        return self._names_of([self.fields.get("manifestAssetPath")])
+        asset = self.fields.get("manifestAssetPath")
+        return (evaluated(asset.path, self.variables),) if asset and asset.path else ()
 
-    @property
+    @functools.cached_property
     def clips(self) -> tuple[str, ...]:
         """Those of every time, whether they exist or not."""
         if not self.template:
-            return self._names_of(self.fields.get("assetPaths", ()))
+            return tuple(evaluated(asset.path, self.variables) for asset in self.fields.get("assetPaths", ()))
         return _files_of_template(self.template, *self.range)
 
     @property
@@ -47,8 +48,16 @@ class _ClipSet:
             raise ValueError("its template of value clips has no proper start, end and stride")
         return start, end, stride
 
-    def _names_of(self, assets: Any) -> tuple[str, ...]:
-        return tuple(evaluated(asset.path, self.variables) for asset in assets if asset and asset.path)
+    def places_about(self, time: float, reach: int = 0) -> list[int]:
+        """The places in `clips` of those that give the values at a time, and of `reach` more on either side."""
+        count = len(self.clips)
+        if self.template:
+            start, _, stride = self.range
+            order, step = list(range(count)), min(max(round((time - start) / stride, 6), 0), count - 1)
+        else:
+            active = sorted(map(tuple, self.fields.get("active", ())))
+            order, step = [int(place) for _, place in active], max(sum(begins <= time for begins, _ in active) - 1, 0)
+        return [place for place in order[max(math.floor(step) - reach, 0) : math.ceil(step) + reach + 1] if 0 <= place < count]
 
 
 def specs_with_clips(prim):
@@ -56,53 +65,55 @@ def specs_with_clips(prim):
     return [pair for pair in prim.GetPrimStackWithLayerOffsets() if pair[0].HasInfo("clips")]
 
 
-def note_clips(prim: Usd.Prim, findings: Findings) -> None:
+def note_clips(prim: Usd.Prim, time: float, findings: Findings) -> None:
     """Notes those of every time, since any clip may decide whether an attribute varies."""
     for name, one in _sets_in_use(prim).items():
         try:
-            clips = _searches_for(prim, one, one.clips)
+            clips, near = _searches_for(prim, one, one.clips), one.places_about(_own_time(prim, one, time), reach=1)
         except ValueError:  # It is an error only if the prim is used.
             findings.is_fickle = True
             continue
-        for search in clips + _searches_for(prim, one, one.manifest):
+        opens_all = not one.manifest or one.fields.get("interpolateMissingClipValues")
+        used = [search for place, search in enumerate(clips) if place in near or (opens_all and search.found)]
+        for search in used + _searches_for(prim, one, one.manifest):
             note_search(search, findings)
             findings.files.update(filter(None, [search.found]))
+        findings.idle_clips.update(set(clips).difference(used))
         if one.template:
             # USD chose among the files as it composed the prim, and only their times tell that none has come since.
             chosen = {asset.resolvedPath for asset in Usd.ClipsAPI(prim).ComputeClipAssetPaths(name)}
-            findings.is_fickle |= has_resolver() or not chosen <= findings.files
+            findings.is_fickle |= has_resolver() or not chosen <= {search.found for search in clips}
 
 
 def missing_clip(prim: Usd.Prim, time: float) -> str | None:
-    """The name of a file that a prim's clips need at that time, if there is none such."""
+    """The name of a file that a prim's clips need at that time, if there is none such. It notes where USD looks in vain for
+    those and their neighbours, which the shutter may reach. A simulation may go on writing later ones while a sequence is read."""
     for one in _sets_in_use(prim).values():
-        if lost := [search.name for search in _searches_for(prim, one, one.manifest) if not search.found]:
-            return lost[0]
+        for manifest in _searches_for(prim, one, one.manifest):
+            _note_missing_once(manifest.name, manifest.user)
+            if not manifest.found:
+                return manifest.name
         needs = ("primPath", "active") if "assetPaths" in one.fields else ("primPath",)
         if one.fields.get("assetPaths", one.template) and not all(map(one.fields.get, needs)):
             raise ValueError(f"its value clips need {' and '.join(needs)}, and USD ignores them without")
-        clips = _searches_for(prim, one, one.clips)
-        if one.template:  # USD would take the nearest files that exist in the place of those on either side of the time.
-            offset = next(offset for spec, offset in specs_with_clips(prim) if spec == one.anchor)
-            start, _, stride = one.range
-            place = min(max(round((offset.GetInverse() * time - start) / stride, 6), 0), len(clips) - 1)
-            # The shutter may reach their neighbours. A simulation may go on writing later ones while a sequence is read.
-            for near in clips[max(math.floor(place) - 1, 0) : math.ceil(place) + 2]:
-                _note_missing_once(near.name, near.user)
-            if lost := [clips[step].name for step in (math.floor(place), math.ceil(place)) if not clips[step].found]:
-                return lost[0]
+        clips, own_time = _searches_for(prim, one, one.clips), _own_time(prim, one, time)
+        for place in one.places_about(own_time, reach=1):
+            _note_missing_once(clips[place].name, clips[place].user)
+        # In the place of a template's files on either side of the time, USD would take the nearest that exist.
+        if one.template and (lost := [clips[place].name for place in one.places_about(own_time) if not clips[place].found]):
+            return lost[0]
     return None
 
 
+def _own_time(prim: Usd.Prim, one: _ClipSet, time: float) -> float:
+    return float(next(offset for spec, offset in specs_with_clips(prim) if spec == one.anchor).GetInverse() * time)
+
+
 def _searches_for(prim: Usd.Prim, one: _ClipSet, names: tuple[str, ...]) -> list[Search]:
-    """It also notes where USD looks for them in vain, but not for the absent files of a template."""
     assert one.anchor
     layer, stage = one.anchor.layer, prim.GetStage().GetPathResolverContext()
     if (key := (layer.realPath, names)) not in _found:
-        _found[key] = [Search(name, layer.realPath, resolve_for_stage(layer, name, stage), True) for name in names]
-        for search in _found[key]:
-            if search.found or not one.template or search.name in one.manifest:
-                note_missing(search.name, layer.realPath)
+        _found[key] = [Search(name, layer.realPath, name and resolve_for_stage(layer, name, stage), True) for name in names]
     return _found[key]
 
 

@@ -69,12 +69,12 @@ class Answers:
 
     def are_as_in(self, findings: Findings) -> bool:
         has_its_tiles = all(tuple(_tiles_now(one.pattern, one.user).values()) == one.found for one in findings.tile_sets)
-        return has_its_tiles and all(map(self._holds, findings.searches))
+        return has_its_tiles and all(map(self._holds, findings.searches | findings.idle_clips))
 
     def _holds(self, search: Search) -> bool:
         if search not in self._verdicts:
             with Ar.ResolverContextBinder(self._stage if search.is_for_the_stage or has_resolver() else Ar.ResolverContext()):
-                self._verdicts[search] = _resolved_beside(search.user, search.name) == search.found
+                self._verdicts[search] = (search.name and _resolved_beside(search.user, search.name)) == search.found
         return self._verdicts[search]
 
 

@@ -16,7 +16,8 @@ LISTS_OF_ARCS = {Pcp.ArcTypeReference: "referenceList", Pcp.ArcTypePayload: "pay
 class Sources:
     """A layer counts even if it says nothing about the prim, since an edit may make it say something."""
 
-    def __init__(self, stage: Usd.Stage, materialx: MaterialXLayers, are_wanted: bool) -> None:
+    def __init__(self, stage: Usd.Stage, time: float, materialx: MaterialXLayers, are_wanted: bool) -> None:
+        self._time = time
         self._are_wanted = are_wanted
         self._stage = stage
         self._own_stack = stage.GetPseudoRoot().GetPrimIndex().rootNode.layerStack.identifier
@@ -32,7 +33,7 @@ class Sources:
             return
         self._note_arcs(prim, findings)
         if prim.HasAuthoredMetadata("clips"):
-            note_clips(prim, findings)
+            note_clips(prim, self._time, findings)
 
     def note_unwalked(self, parent: Usd.Prim, findings: Findings) -> None:
         """Notes the arcs of the children that no walk visits, since one of their files may be what switches them off."""

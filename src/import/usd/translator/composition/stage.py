@@ -110,8 +110,8 @@ class Stage:
         if exact_values := exact_values_of(self.usd):
             stream.write("exact_values", text=exact_values)
         bind_for_good(self.usd.GetPathResolverContext())
-        self._sources = Sources(self.usd, self._materialx, request.lists_units or bool(request.scratch))
         self.time = Usd.TimeCode(self.usd.GetStartTimeCode() if request.frame is None else request.frame)
+        self._sources = Sources(self.usd, self.time.GetValue(), self._materialx, request.lists_units or bool(request.scratch))
         self.check_files()
         self._settle([Sdf.Path.absoluteRootPath])
         self.lenders = Lenders(self.usd)

@@ -55,7 +55,7 @@ class UnitKeys:
             self._of_stage,
             unit.paths,
             list(filter(None, opinions.values())),
-            [(file, stamp_of(file)) for file in sorted(findings.files)],
+            [(file, stamp_of(file)) for file in sorted(findings.files | {clip.found for clip in findings.idle_clips if clip.found})],
             findings.is_animated and (self._context.time.GetValue(), stage.GetStartTimeCode(), stage.GetEndTimeCode()),
         )
         return Key(value, {version: said or "" for version, said in opinions.items()})
