@@ -58,3 +58,29 @@ and is compared with the descriptor after each read ([an earlier fix](bugs/poiso
 
 `tests/system/blind_stages.py` draws a show from a seed: references, payloads, classes, variants, instances, relocates, clips, expressions, offsets, search paths, links, tiles and MaterialX files.
 An edit draws one choice again. `system.usd_blind_edits` compares a push with a bake after each, on one core or four, and also makes edits while a push waits for a payload.
+
+About 180 shows were run, as the generator grew, with 11 comparisons each, and 22 more with edits during pushes. Thirty of the 180 had the bake unload every payload as soon as it could. Three found a difference, and each was
+[a result that depended on who read what](bugs/scene-depends-on-who-read-what.md). None found a stale key. One was `Stage.is_animated`, which [the units' design](stage-units.md) had left in doubt.
+That design's other doubts, the look-ups of `shot/roster.py` and `shot/namesakes.py`, gave no stale memo, though the shows have hidden parts and glasses of one name.
+
+## What it costs
+
+These are the client's CPU seconds, with its translator, from `bench/usd_edits.py` on four cores: the least and the most of three runs by turns, of a7ecc76e and 2372e5ce. The machine's load was three times its cores, so runs differ by up to a third.
+
+| Stage | A first push, before | Now | A moved asset, before | Now | A light, before | Now |
+|---|---|---|---|---|---|---|
+| `sketch:0.25` | 3.9 to 4.5 | 3.9 to 5.1 | 2.7 | 2.7 to 3.5 | 0.6 | 0.6 to 0.8 |
+| `many:0.3` | 4.3 to 4.4 | 4.1 to 4.9 | 5.3 to 5.8 | 5.2 to 6.7 | 0.7 to 0.8 | 0.6 to 0.8 |
+| `small:0.1` | 7.1 to 7.6 | 6.5 to 7.3 | 3.9 to 4.4 | 4.0 to 4.1 | 0.8 | 0.8 |
+| `crowd:0.15` | 2.2 to 2.4 | 2.1 to 2.2 | 0.5 to 0.6 | 0.6 | 0.6 | 0.5 to 0.7 |
+
+The differences are within that noise. In a profile of `many:0.3`, looking for borrowers is 2% of the translator's time, and all the noting of sources is 3.5%.
+Checking a UDIM set takes 1.8 ms in a folder of 1,000 files, where the old listing took 0.6.
+
+These kinds are now read at every push: a payload whose loading met a fault of composition anywhere on the stage, and a unit with a file that a file server has had for under a minute.
+
+## Wrong guesses
+
+- `UsdStage::FindLoadable` looked like a cheap way to ask whether a stage has payloads. It walks every copy in a nest of instances, and a test with 36^7 of them never ended.
+- Noting every absent clip as missing seemed the safe side. It stopped a sequence whenever a simulation wrote a later frame. Only the clips next to the frame are noted now, and the others are only in the key.
+- Subsets were first looked at only under meshes. A blind edit found a cube that had one.

@@ -81,7 +81,7 @@ An edit at a prim changes every unit under it, and so does any edit within that 
 - An asset path resolves elsewhere though no layer has changed: by a search path, a link or a resolver.
 - A change to a file that no unit lists.
 
-Two gaps are known and untested. A reference to `</A/B>` depends on the files that `/A` refers to, and USD drops those from the prim's index while they say nothing about `B`.
+Two gaps were known and untested, and have since been closed ([one](usd-memos.md), [the other](bugs/scene-depends-on-who-read-what.md)). A reference to `</A/B>` depends on the files that `/A` refers to, and USD drops those from the prim's index while they say nothing about `B`.
 And `Stage.is_animated` still tells whether any earlier unit varies, which decides some refusals (`controls/subjects.py`) and some `roster` records.
 
 ## What each feature adds

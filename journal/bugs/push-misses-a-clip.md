@@ -13,3 +13,6 @@
 **Test.** `system.usd_stale_memos.BetweenPushes`, seen to fail without the fix.
 
 **Cost.** Under a studio's resolver, a unit with a template of clips gets no memo, as before. A template on the search path now gets one.
+
+**Attempts to break it.** An independent tester found that a listed clip of a far later time stopped a sequence when a simulation wrote it (`fixes1/later_clip_stops_a_sequence`). Only the clips next to a frame now count
+as read or as missing. `system.one_version.OneCommand` was seen to fail without that.
