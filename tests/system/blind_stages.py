@@ -8,12 +8,15 @@ import os
 import random
 import struct
 
-from usd_stages import BINDS, at, colored, glowing, material, prim, shader
+from usd_stages import at, colored, glowing, material, prim, shader
 
 ASSETS = 5  # Each refers only to later ones.
 GROUPS = [f"g{number}" for number in range(7)]
 PARTS = ("a", "b")
 MTLX = '<materialx version="1.38" xmlns:xi="http://www.w3.org/2001/XInclude">{}</materialx>'
+IDENTITY = "((1, 0, 0, 0), (0, 1, 0, 0), (0, 0, 1, 0), (0, 0, 0, 1))"
+SCHEMAS = 'prepend apiSchemas = ["MaterialBindingAPI", "CollectionAPI:some"]'
+SKEL = 'prepend apiSchemas = ["SkelBindingAPI"]'
 SEARCH_PATH = ("show", "library")
 GATE = "gate.usda"  # A payload that nothing else depends on.
 
@@ -82,7 +85,8 @@ class BlindShow:
 
     def files(self):
         self.choices = set()
-        files = {"assets": Link("published/latest"), "published/latest": Link(self.pick("the link", "v1", "v2")), GATE: layer(prim("Scope", "it"))}
+        files = {"assets": Link("published/latest"), "published/latest": Link(self.pick("the link", "v1", "v2"))}
+        files |= dict.fromkeys((GATE, "fence.usda"), layer(prim("Scope", "it")))
         for number in range(ASSETS):
             for place in (".", "library", "show", "published/v1", "published/v2"):
                 if place != "show" or self.pick(f"{number} nearer", 0, 0, 1):
@@ -110,6 +114,7 @@ class BlindShow:
             keys = {time: self.pick(f"{place} {name} {time} key", 1, 2, 3) for time in ((int(name[-1]),) if "sim" in name else (1, 4))}
             part = prim("", "a", f"double size.timeSamples = {keys}", specifier="over")
             add(f"{name}.usda", name in ("sim.1", "sim.3", "sim.4"), layer(prim("", "it", f"double size.timeSamples = {keys}", part, specifier="over")))
+        add("manifest.usda", False, layer(prim("", "it", "double size", prim("", "a", self.pick(f"{place} manifest", "double size", ""), specifier="over"), specifier="over")))
         base = self.pick(f"{place} document", 0.2, 0.4, 0.6)
         add("shared.mtlx", False, MTLX.format(f'<standard_surface name="metal" type="surfaceshader"><input name="base" type="float" value="{base}"/></standard_surface>'))
         add("look.mtlx", False, MTLX.format('<xi:include href="shared.mtlx"/><surfacematerial name="M" type="material"><input name="surfaceshader" type="surfaceshader" nodename="metal"/></surfacematerial>'))
@@ -121,7 +126,9 @@ class BlindShow:
         moved = self.maybe("root relocates", 2, *(f"relocates = {{\n</{source}/b>: </{target}/moved>\n}}" for source, target in (("g0", "g3"), ("g4", "g1"), ("lib", "g5"))))
         variables = self.maybe("root variables", 2, 'expressionVariables = {\nstring DETAIL = "lo"\n}')
         lens = f"double shutter:open = 0\ndouble shutter:close = {self.pick('root shutter', 0, 0.5)}"
-        return layer(prim("Camera", "camera", lens, at(0, 0, 30)), prim("DistantLight", "sun"), metadata=f"subLayers = [{layers}]\n{moved}\n{variables}")
+        lit = self.maybe("root lit", 2, *(f"uniform bool collection:lightLink:includeRoot = 0\n{members}" for members in self.members("lightLink", "/g1", "/g2/a", "/g5/b/a")))
+        sun = self.pick("root sun", prim("DistantLight", "sun", lit), prim("DistantLight", "sun", lit), "")
+        return layer(prim("Camera", "camera", lens, at(0, 0, 30)), sun, metadata=f"subLayers = [{layers}]\n{moved}\n{variables}")
 
     def world(self, name):
         """The set defines the groups, and the layer of edits says little."""
@@ -130,17 +137,19 @@ class BlindShow:
         prims = []
         for number, group in enumerate(GROUPS):
             key = f"{name} {group}"
-            copies = [f"references = </{other}{part}>" for other in GROUPS[:number] for part in ("", "/a")]
+            copies = [f"references = </{other}>" for other in GROUPS[:number]] + ["references = </g0/a>"] * (number // 2)
             arcs = self.maybe(f"{key} copy", 4 * rarity, *copies) if copies else ""
             arcs = arcs or self.arc(key, 0, rarity)
-            parts = [self.part(f"{key} {part}", part, 0, rarity, "/looks", "/lib/_own") for part in PARTS if self.maybe(f"{key} {part} over", 2 * rarity, 1)]
+            parts = [self.part(f"{key} {part}", part, 0, rarity, "/looks", "/lib/_own") for part in PARTS if f"{key} {part}" == "set g0 a" or self.maybe(f"{key} {part} over", 2 * rarity, 1)]
             metadata = "\n".join([arcs, self.switches(key, rarity, "/lib/_own")])
+            # An empty payload ends a run of siblings, and enough of them bring in the assistants.
+            prims += [prim("Scope", f"before_{group}", metadata="payload = @./fence.usda@</it>")] * is_set
             prims.append(prim("Xform" if is_set else "", group, self.looks_of(key, rarity, "/looks"), *parts, metadata=metadata, specifier=specifier))
         if is_set:
-            prims.insert(self.pick("set gate", *range(len(GROUPS))), prim("Scope", "gate", metadata=f"payload = @./{GATE}@</it>"))
+            prims.insert(self.pick("set gate", *range(len(prims))), prim("Scope", "gate", metadata=f"payload = @./{GATE}@</it>"))
             prims.append(prim("Xform", "lib", metadata=f"payload = @./asset{self.pick('set library', 2, 3, 4)}.usda@</it>"))
             prims.append(prim("Scope", "looks", self.material("set")))
-            choice = self.pick("set prototype", "/lib/a", "/g0", "/_shared/a", "/g2/a")
+            choice = self.pick("set prototype", "/lib/a", "/g0/a", "/_shared/a", "/g2")
             prims.append(prim("PointInstancer", "scatter", f"rel prototypes = <{choice}>\nint[] protoIndices = [0, 0]\npoint3f[] positions = [(0, 5, 0), (3, 5, 0)]"))
         part = prim("Cube", "a", self.tint(f"{name} class a"), specifier=specifier)
         return [*prims, prim("", "_shared", self.looks_of(f"{name} class", 2, ""), part, specifier="class")]
@@ -149,7 +158,8 @@ class BlindShow:
         parts = [self.part(f"{key} {part}", part, number + 1, 1, "/it", "/it/_own") for part in PARTS]
         shapes = "".join(f'"{variant}" {{\n' + prim("Cube", "v", self.tint(f"{key} {variant}"), f"double size = {size}") + "}\n" for variant, size in (("x", 1), ("y", 2)))
         own = prim("", "_own", self.looks_of(f"{key} class", 2, "/it"), prim("Cube", "c", self.tint(f"{key} class c")), specifier="class")
-        extra = self.maybe(f"{key} extra", 3, prim("SphereLight", "bulb"), prim("Camera", "eye"), prim("Cube", "c"))
+        scatter = prim("PointInstancer", "c", "rel prototypes = [</it/a>, </it/_own/c>]\nint[] protoIndices = [0, 1]\npoint3f[] positions = [(0, 2, 0), (1, 2, 0)]")
+        extra = self.maybe(f"{key} extra", 2, prim("SphereLight", "bulb"), prim("Camera", "eye"), prim("Cube", "c"), scatter, self.rig(key))
         has_variants = self.pick(f"{key} variants", 0, 1)
         metadata = "\n".join([self.maybe(f"{key} inherits", 2, "inherits = </_shared>"), self.clips(key, 1), 'variantSets = "shape"\nvariants = {\nstring shape = "x"\n}' * has_variants])
         body = self.material(key), own, *parts, extra, f'variantSet "shape" = {{\n{shapes}}}' * has_variants
@@ -179,14 +189,16 @@ class BlindShow:
     def switches(self, key, rarity, own_class):
         classes = [f"{arc} = <{path}>" for arc in ("inherits", "specializes") for path in ("/_shared", own_class)]
         variant = self.maybe(f"{key} variant", 3 * rarity, 'variants = {\nstring shape = "y"\n}')
-        return "\n".join([BINDS, self.maybe(f"{key} class", 3 * rarity, *classes), variant, self.maybe(f"{key} active", 14 * rarity, "active = false"), self.clips(key, rarity)])
+        return "\n".join([SCHEMAS, self.maybe(f"{key} class", 3 * rarity, *classes), variant, self.maybe(f"{key} active", 14 * rarity, "active = false"), self.clips(key, rarity)])
 
     def clips(self, key, rarity):
         listed = 'asset[] assetPaths = [@{}@]\ndouble2[] active = [(0, 0)]'
+        several = "asset[] assetPaths = [@./sim.2.usda@, @./clip.usda@, @shared_clip.usda@, @./sim.4.usda@]\ndouble2[] active = [(0, 0), (2.25, 1), (4, 2), (5, 3)]"
         template = 'string templateAssetPath = "./sim.#.usda"\ndouble templateStartTime = 1\ndouble templateEndTime = 4\ndouble templateStride = 1'
-        if not (files := self.maybe(f"{key} clips", 6 * rarity, listed.format("./clip.usda"), listed.format("shared_clip.usda"), template)):
+        if not (files := self.maybe(f"{key} clips", 6 * rarity, listed.format("./clip.usda"), listed.format("shared_clip.usda"), several, template)):
             return ""
         name = self.pick(f"{key} set", "default", "fix")
+        files += self.maybe(f"{key} manifest", 2, "\nasset manifestAssetPath = @./manifest.usda@")
         return f'clips = {{\ndictionary {name} = {{\n{files}\nstring primPath = "/it"\n}}\n}}\n' + self.maybe(f"{key} sets", 2, f'clipSets = ["{name}"]')
 
     def looks_of(self, key, rarity, looks):
@@ -195,7 +207,21 @@ class BlindShow:
         shown = self.maybe(f"{key} shown", 7 * rarity, 'token visibility = "invisible"', 'token visibility.timeSamples = {1: "invisible", 3: "inherited"}', 'uniform token purpose = "proxy"')
         targets = [f"{looks}/look"] + (["/lib/look", "/g3/look"] if looks == "/looks" else [])
         binding = self.maybe(f"{key} binding", 2 * rarity, *(f"rel material:binding = <{target}>" for target in targets)) if looks else ""
+        chosen = f"\nrel material:binding:collection:some = [<.collection:some>, <{looks}/look>]"
+        binding += "\n" + self.maybe(f"{key} collection", 6 * rarity, *(members + chosen for members in self.members("some", "a", "b/a"))) if looks and "class" not in key else ""
         return "\n".join([place, shown, binding, self.tint(key) if self.maybe(f"{key} tinted", 2 * rarity, 1) else ""])
+
+    def members(self, collection, *paths):
+        rules = [f"rel collection:{collection}:includes = <{path}>" for path in paths]
+        return [*rules, f'pathExpression collection:{collection}:membershipExpression = "{paths[0]}//{{isa:Cube}}"']
+
+    def rig(self, key):
+        joints = f'uniform token[] joints = ["hip"]\nuniform matrix4d[] bindTransforms = [{IDENTITY}]\nuniform matrix4d[] restTransforms = [{IDENTITY}]'
+        hip = self.pick(f"{key} pose", " = [(1, 0, 0)]", " = [(2, 0, 0)]", ".timeSamples = {1: [(0, 0, 0)], 4: [(1, 1, 0)]}")
+        pose = f'uniform token[] joints = ["hip"]\nfloat3[] translations{hip}\nquatf[] rotations = [(1, 0, 0, 0)]\nhalf3[] scales = [(1, 1, 1)]'
+        skin = 'rel skel:skeleton = <../bones>\nint[] primvars:skel:jointIndices = [0]\nfloat[] primvars:skel:jointWeights = [1]'
+        bones = prim("Skeleton", "bones", joints, "rel skel:animationSource = <../walk>", metadata=SKEL)
+        return prim("SkelRoot", "c", bones, prim("SkelAnimation", "walk", pose), prim("Cube", "skin", skin, metadata=SKEL))
 
     def tint(self, key):
         return colored((self.pick(f"{key} tint", 0.2, 0.4, 0.6), 0, 0))
