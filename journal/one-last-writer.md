@@ -67,3 +67,7 @@ They move only when no coordinator has the old place, or when a second one has t
 - A new leader of a farm with a store writes no frame until the store has answered once. Ordinary jobs wait for that too.
 - Paths that differ only in the case of ASCII letters wait for each other, on any share. Other letters are not folded.
 - A sequence that is forgotten, an hour or more after its end and only on a crowded farm, no longer makes later ones copy their unchanged files.
+
+## Attempts to break it
+
+An independent tester ran 73 rounds of a mistake and then a final, most with a cancel and a killed or frozen leader, in a folder and in SeaweedFS. The final always stayed. Restores were not tried.

@@ -14,3 +14,5 @@ The second script expects that submit to be accepted, so it no longer sets up.
 **Test.** `system.output_access.Owners`. An older test had an artist send frames to the path of an operator's file, and now gives her a path of her own.
 
 **Cost.** Files from before this release have no owner, so only an operator may replace them.
+
+**Attempts to break it.** Another artist was refused at nine odd paths in SeaweedFS. But a tester had Bob name the deep files of Ann's unfinished sequence, whose frames then failed (`fixes2/anothers_deep_file_is_not_reserved`). The deep names of both sequences now count, whether or not a shot asks for them.

@@ -13,3 +13,9 @@
 **Test.** `system.last_writer.Location`.
 
 **Cost.** Leaving out `--outputs` no longer turns them off.
+
+**Attempts to break it.** A tester found two cases, in `fixes2/gone_coordinators_vote_on_the_outputs`.
+
+- A wrong standby that came back under a new name was seconded by its former self. A second coordinator now counts only once its announcement has been seen to change. `Location.test_only_a_coordinator_that_runs_can_second_a_move` shows it.
+- One coordinator under a new name, in place of all the old ones, does not move the outputs. That stays, and the manual now says so. The farm cannot tell that coordinator from a wrong standby whose peers are down, which is this very bug.
+  The leader's log and the doctor say so, `status` shows the place in use, and starting a second coordinator moves it.

@@ -13,3 +13,5 @@
 **Test.** `system.output_access.Shares.test_what_is_new_has_the_permissions_and_the_group_of_the_share`.
 
 **Cost.** None.
+
+**Attempts to break it.** A tester found the modes and groups right under folders of 2770, 1777, 750 and 711, with the coordinator as root.

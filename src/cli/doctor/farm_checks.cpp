@@ -178,7 +178,7 @@ void check_outputs(const pb::CoordinatorInfo& coordinator, const pb::FarmInfo& f
       fmt::format("{} has the --outputs {}, and the farm's are {}", coordinator.name(),
                   coordinator.outputs(), farm.outputs().empty() ? "none" : farm.outputs()),
       "Give every coordinator the same, and restart those that had another. The farm "
-      "moves its outputs once the leader and a second coordinator have the new place");
+      "moves its outputs once the leader and a second that runs have the new place");
 }
 
 void check_etcd(const pb::CoordinatorInfo& witness, Findings& findings) {

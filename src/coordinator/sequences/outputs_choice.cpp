@@ -3,21 +3,41 @@
 namespace ferry {
 namespace {
 
-// Under each coordinator's name is the location with which it was last started.
+// Under each coordinator's name is a random number, a space, and the location with which it was
+// last started.
 constexpr const char* kGivenOutputs = "outputs/";
+constexpr uint32_t kQuickAnnouncements = 50;
+constexpr Duration kSlowAnnouncementPeriod = 5s;
+
+std::string_view location_announced_in(std::string_view value) {
+  return value.substr(value.find(' ') + 1);
+}
+
+// While coordinators disagree, the number keeps changing, which shows that this one runs.
+void announce_outputs_again(const CoordinatorOptions& options, Runtime& runtime, Metadata& metadata,
+                            uint32_t count) {
+  const std::string prefix = fmt::format("{}{}", Election::kDataPrefix, kGivenOutputs);
+  const std::string& given = options.outputs_location;
+  Transaction transaction{.writes = {{prefix + options.name, std::nullopt}}};
+  if (!given.empty()) {
+    transaction.writes.begin()->second = fmt::format("{} {}", runtime.random(), given);
+    transaction.read_prefixes = {prefix};
+  }
+  const auto agrees = [&given](const auto& entry) {
+    return location_announced_in(entry.second) == given;
+  };
+  metadata.transact(std::move(transaction), [&, agrees, count](
+                                                const std::optional<TransactionOutcome>& outcome) {
+    if (outcome && std::ranges::all_of(outcome->entries, agrees)) return;
+    runtime.after(count < kQuickAnnouncements ? kUpkeepPeriod : kSlowAnnouncementPeriod,
+                  [&, count] { announce_outputs_again(options, runtime, metadata, count + 1); });
+  });
+}
 
 }  // namespace
 
 void announce_outputs(const CoordinatorOptions& options, Runtime& runtime, Metadata& metadata) {
-  if (!options.outputs) return;
-  const std::string key = fmt::format("{}{}{}", Election::kDataPrefix, kGivenOutputs, options.name);
-  const std::string& given = options.outputs_location;
-  metadata.transact({.writes = {{key, given.empty() ? std::nullopt : std::optional(given)}}},
-                    [&](const std::optional<TransactionOutcome>& outcome) {
-                      if (outcome) return;
-                      runtime.after(kUpkeepPeriod,
-                                    [&] { announce_outputs(options, runtime, metadata); });
-                    });
+  if (options.outputs) announce_outputs_again(options, runtime, metadata, 0);
 }
 
 OutputsChoice::OutputsChoice(LeaderContext& context, Metadata& metadata,
@@ -27,7 +47,7 @@ OutputsChoice::OutputsChoice(LeaderContext& context, Metadata& metadata,
   if (given.empty() || given == context.farm.outputs()) return;
   consider(entries);
   if (given == context.farm.outputs()) return;
-  context.runtime.warn("the farm keeps its outputs at {}, since only this coordinator has {}",
+  context.runtime.warn("the farm keeps its outputs at {}, until the coordinators agree on {}",
                        context.farm.outputs(), given);
 }
 
@@ -39,8 +59,10 @@ void OutputsChoice::consider(const Election::Entries& entries) {
   for (auto entry = entries.lower_bound(kGivenOutputs);
        entry != entries.end() && entry->first.starts_with(kGivenOutputs); ++entry) {
     if (entry->first == kGivenOutputs + options.name) continue;
-    if (entry->second == context_.farm.outputs()) overruled.push_back(entry->first);
-    is_seconded = is_seconded || entry->second == options.outputs_location;
+    const std::string_view location = location_announced_in(entry->second);
+    if (location == context_.farm.outputs()) overruled.push_back(entry->first);
+    const bool runs = first_seen_.insert(*entry).first->second != entry->second;
+    is_seconded = is_seconded || (runs && location == options.outputs_location);
   }
   if (!overruled.empty() && !is_seconded) return read_soon();
   context_.farm.set_outputs(options.outputs_location);

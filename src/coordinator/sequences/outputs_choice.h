@@ -5,7 +5,7 @@
 // Decides whose `--outputs` counts. The farm keeps the location that it has, so that an election
 // alone never moves it. A leader that was given another moves the farm there once no coordinator
 // has the present one. So that a retired coordinator cannot hold the farm for ever, it is also
-// enough that a second coordinator has been given the leader's.
+// enough that a second coordinator, which is seen to run, has the leader's.
 namespace ferry {
 
 // Tells etcd which location this coordinator was given, and goes on trying until it has.
@@ -23,6 +23,7 @@ class OutputsChoice {
 
   LeaderContext& context_;
   Metadata& metadata_;
+  Election::Entries first_seen_;
   Lifetime lifetime_;
 };
 

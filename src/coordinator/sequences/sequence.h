@@ -29,8 +29,9 @@ class Sequence : public RecordedSequence {
   bool is_at_rest() const { return has_ended() && in_hand_.empty() && reels().empty(); }
   // Whether it has a frame for that path, which is `without_case`, and has not written it.
   bool has_yet_to_write(const std::string& path) const;
-  // Returns a path that both have, or an empty string. This sequence must be unfinished.
-  std::string file_shared_with(const OutputPaths& paths, std::span<const int> frames) const;
+  // Returns a flat or a deep path that both may write, or an empty string. This sequence must be
+  // unfinished.
+  std::string file_shared_with(const std::string& pattern, std::span<const int> frames) const;
   // Whether the two have a file in common. Both must be unfinished.
   bool shares_a_file_with(const Sequence& other) const;
   // Among the sequences of one farm, a later one has a higher number.

@@ -2,6 +2,7 @@
 
 #include "base/frame_list.h"
 #include "coordinator/sequences/sequence_board.h"
+#include "render/image/deep_image.h"
 
 namespace ferry {
 namespace {
@@ -28,12 +29,11 @@ void SequenceBoard::give_rank(pb::SequenceRecord& record) {
 void SequenceBoard::check_files_are_free(const pb::SubmitRequest& request,
                                          const pb::SequenceOrder& order) const {
   if (!request.replaces_only_own_files()) return;
-  const OutputPaths paths(order.write());
   const std::vector<int> frames = parse_frame_list(order.frames());
   for (const Sequence* other : restless_) {
     const std::string& artist = other->intended().artist();
     if (other->is_ending() || artist == request.artist()) continue;
-    if (const std::string path = other->file_shared_with(paths, frames); !path.empty()) {
+    if (const std::string path = other->file_shared_with(order.write(), frames); !path.empty()) {
       throw BadInput("{}: it is a file of sequence {}, which is {}'s; write to another path", path,
                      other->number(), artist);
     }
@@ -67,13 +67,22 @@ bool Sequence::was_in_hand_at_the_election(const std::string& path) const {
   return place && std::ranges::count(inherited_, *place) > 0;
 }
 
-std::string Sequence::file_shared_with(const OutputPaths& paths,
+// Any frame's shot may ask for a deep file, so those names count whether or not one does.
+std::string Sequence::file_shared_with(const std::string& pattern,
                                        std::span<const int> frames) const {
-  return paths_.shared_with(frames_, paths, frames);
+  const std::string& own = intended_.order().write();
+  for (const auto& [one, other] :
+       {std::pair(own, pattern), std::pair(deep_name_beside(own), pattern),
+        std::pair(own, deep_name_beside(pattern))}) {
+    if (one.empty() || other.empty()) continue;
+    std::string path = OutputPaths(one).shared_with(frames_, OutputPaths(other), frames);
+    if (!path.empty()) return path;
+  }
+  return "";
 }
 
 bool Sequence::shares_a_file_with(const Sequence& other) const {
-  return !file_shared_with(other.paths_, other.frames_).empty();
+  return !paths_.shared_with(frames_, other.paths_, other.frames_).empty();
 }
 
 // Each file's rank would keep the order by itself. But with this wait both sequences' files appear,

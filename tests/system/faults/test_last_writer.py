@@ -251,3 +251,22 @@ class Location(LastWriterTest):
             self.restart_with(coordinator)
         self.finish(1, "b.exr")
         self.assertEqual(list(other.iterdir()), [other / "b.exr"])
+
+    def rename(self, coordinator, name, outputs):
+        self.farm.kill(coordinator)
+        coordinator["command"][coordinator["command"].index("--name") + 1] = name
+        self.restart_with(coordinator, outputs)
+
+    def test_only_a_coordinator_that_runs_can_second_a_move(self):
+        farm = self.start_writing_farm(2)
+        other = self.folder / "other"
+        other.mkdir()
+        first, _ = farm.leader()
+        (second,) = (one for one in farm.processes("coordinator") if one is not first)
+        farm.kill(first)
+        for name in ("pod-a", "pod-b"):
+            self.rename(second, name, other)
+            self.finish(1, f"{name}.exr")
+        self.assertEqual(self.written(), ["pod-a.exr", "pod-b.exr"])
+        self.rename(first, "pod-c", other)
+        wait_until(lambda: self.status()["outputs"] == str(other), "the move")

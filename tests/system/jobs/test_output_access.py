@@ -96,6 +96,9 @@ class Owners(AccessTest):
         self.outputs.rename(self.folder / "away")
         waiting = self.submit("ann", 1, "b.#.exr", "--detach").stdout.strip()
         self.assertIn(f"sequence {waiting}, which is ann's", self.submit("bob", 1, "b.#.exr", "--detach", expect=2).stderr)
+        self.assertIn("b.1.deep.exr", self.submit("bob", 1, "b.#.deep.exr", "--detach", expect=2).stderr)
+        self.submit("ann", 1, "c.#.deep.exr", "--detach")
+        self.submit("bob", 1, "c.#.exr", "--aovs", "deep", "--detach", expect=2)
 
 
 class Shares(AccessTest):
