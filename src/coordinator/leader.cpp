@@ -96,6 +96,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       drainer_(context_, membership_, blob_copier_, record_copier_, library_, board_),
       api_(context_, membership_, directory_, library_, board_, sequences_, drainer_),
       elected_at_(runtime.now()) {
+  membership_.count_last_copies_with(std::bind_front(&Drainer::count_last_copies_on, &drainer_));
   for (const auto& entry : library_.scenes()) {
     if (entry.second.is_shelved()) continue;
     for (const Holders& holders : entry.second.placement())
@@ -482,7 +483,9 @@ void Leader::send_plan(Membership::Member& member) {
   }
   plan.set_farewell(member.said_goodbye);
   plan.set_may_go(settled_ && member.may_go());
-  if (!member.is_up()) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
+  if (member.quarantine) {
+    for (const auto& entry : member.quarantine->accusers) plan.add_accusers(entry.first);
+  }
   if (settled_ && member.recorded && member.sent < context_.plan.revision()) {
     const auto worker = static_cast<WorkerNumber>(member.record.number());
     const uint64_t since = std::exchange(member.sent, context_.plan.revision());

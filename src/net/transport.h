@@ -3,6 +3,7 @@
 #include <chrono>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/units.h"
@@ -18,6 +19,17 @@ struct LinkTroubles {
   uint64_t broken_links = 0;  // They had been made, and then stalled or were closed by their peer.
   uint64_t failed_dials = 0;
   uint64_t late_messages = 0;  // They had not reached their peer's machine after `kLate`.
+};
+
+// A link on which the network keeps a message waiting. A peer that is too busy to read does not
+// count.
+struct CongestedLink {
+  static constexpr std::chrono::milliseconds kLeastWait{50};
+
+  Address to;
+  std::chrono::microseconds
+      wait{};          // Of the oldest message that has not reached the peer's machine.
+  uint64_t bytes = 0;  // What has reached it since the last sample.
 };
 
 // Whole messages between nodes, used on the loop. A message arrives at most once, and may be lost,
@@ -59,6 +71,7 @@ class Transport {
   virtual size_t backlog(const Address& to) const = 0;
 
   virtual LinkTroubles troubles() const = 0;
+  virtual std::vector<CongestedLink> sample_congestion() = 0;
 };
 
 }  // namespace ferry

@@ -12,6 +12,11 @@ void WaitingMessages::note_acknowledged(uint64_t end) {
   counted_ -= std::min(counted_, gone);
 }
 
+std::optional<Instant> WaitingMessages::oldest() const {
+  if (messages_.empty()) return std::nullopt;
+  return messages_.front().sent;
+}
+
 std::optional<Instant> WaitingMessages::oldest_uncounted() const {
   if (counted_ == messages_.size()) return std::nullopt;
   return messages_[counted_].sent;

@@ -15,6 +15,7 @@ class WaitingMessages {
   void note_framed(uint64_t end) { messages_[framed_++].end = end; }
   void note_acknowledged(uint64_t end);
 
+  std::optional<Instant> oldest() const;
   // When the oldest was sent that `take_sent_by` has not yet counted.
   std::optional<Instant> oldest_uncounted() const;
   // Counts each message only once.

@@ -49,6 +49,8 @@ inline constexpr uint32_t kTileSide = 32;
 inline constexpr uint32_t kMaxTiles = 1 << 17;
 inline TileGrid film_tiles(const PixelRect& window) { return {window, kTileSide}; }
 
+// How often a worker samples the waits on its links and on its disk.
+inline constexpr std::chrono::milliseconds kWaitSamplePeriod{250};
 // A disk whose calls are all answered sooner than this is never taken for hung.
 inline constexpr std::chrono::seconds kLeastDiskTimeout{8};
 

@@ -33,6 +33,7 @@ void SimulatedDisk::read_at(const std::string& name, uint64_t offset,
   const ByteView content = *file->second.content;
   if (offset + into.size() > content.size()) throw BadInput("{} is too short", name);
   std::ranges::copy(content.subspan(offset, into.size()), into.begin());
+  moved_bytes_ += into.size();
 }
 
 void SimulatedDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {
@@ -46,6 +47,7 @@ void SimulatedDisk::write_at(const std::string& name, uint64_t offset, ByteView 
   std::ranges::copy(bytes, content->data() + offset);
   if (garbling_ && !bytes.empty()) (*content)[offset + random_.below(bytes.size())] ^= 1;
   place(name, {content});
+  moved_bytes_ += bytes.size();
   if (is_full) throw Failure("{}: no space left on the device", name);
 }
 

@@ -30,6 +30,7 @@ class SimulatedDisk final : public Disk {
   void remove(const std::string& name) override;
   Space space() const override;
   Duration longest_wait() const override { return latency.longest_wait(); }
+  uint64_t moved_bytes() const override { return moved_bytes_; }
 
   const Files& files() const { return files_; }
 
@@ -81,6 +82,7 @@ class SimulatedDisk final : public Disk {
   std::optional<uint64_t> capacity_;
   const SimulatedDisk* host_ = nullptr;
   std::vector<const SimulatedDisk*> guests_;
+  mutable uint64_t moved_bytes_ = 0;
   bool full_ = false;
   bool failing_ = false;
   bool garbling_ = false;

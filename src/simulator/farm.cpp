@@ -169,8 +169,12 @@ Machine& Farm::leader() {
 }
 
 bool Farm::is_ailing(const Machine& machine) const {
+  // A rack counts as one machine, whose workers share the verdict on a cut.
   const auto is_cut = [&](const auto& entry) {
-    return entry.second.from.contains(machine.name) || entry.second.to.contains(machine.name);
+    return std::ranges::any_of(machines_, [&](const Machine& mate) {
+      return mate.role == machine.role && mate.domain == machine.domain &&
+             (entry.second.from.contains(mate.name) || entry.second.to.contains(mate.name));
+    });
   };
   return !machine.running || machine.running->process.is_paused() || !machine.disk.is_sound() ||
          machine.has_notice || network.loss > 0 || etcd.doubt > 0 ||
@@ -270,7 +274,7 @@ bool Farm::seems_at_hand(const BlobId& blob) const {
 void Farm::hear(const Machine& machine, const std::string& line) {
   const auto says = [&](std::string_view words) { return line.find(words) != std::string::npos; };
   timeline_.log(machine.name, "{}", line);
-  sightings_.note(Sighting::kQuarantine, says("cannot reach each other"));
+  sightings_.note(Sighting::kQuarantine, says("is put in quarantine"));
   sightings_.note(Sighting::kSceneGone, says("leaves the farm"));
   sightings_.note(Sighting::kCollection, says("unused copies of blobs"));
   sightings_.note(Sighting::kShelving, says("is left to the store"));

@@ -40,6 +40,12 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   size_t backlog() const { return bytes_ - min<size_t>(bytes_, network_.socket_bytes); }
   bool leads_to(uint64_t life) const { return receiver_life_ == life; }
 
+  CongestedLink sample() {
+    const bool waits = !messages_.empty() && unread_ <= network_.socket_bytes;
+    return {to_, waits ? timeline_.now() - messages_.front().sent : Duration{},
+            std::exchange(unsampled_, 0)};
+  }
+
   void add(Bytes message) {
     const size_t size = network_.modelled_size ? network_.modelled_size(message) : message.size();
     sender_->process_.handle_message(size);
@@ -166,6 +172,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
     messages_.pop_front();
     set_bytes(bytes_ - message.size());
     unread_ += message.size();
+    unsampled_ += size;
     stalled_since_.reset();
     if (!messages_.empty()) carry_at(messages_.front().due);
     if (network_.meddler) network_.meddler(message);
@@ -186,6 +193,7 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   std::deque<Message> messages_;
   size_t bytes_ = 0;
   size_t unread_ = 0;  // By a receiver that is paused.
+  uint64_t unsampled_ = 0;
   Time wire_free_;
   std::unique_ptr<Wire> wire_;
   std::optional<Time> stalled_since_;
@@ -243,6 +251,15 @@ void SimulatedTransport::probe(const Address& to, std::function<void(bool)> done
 size_t SimulatedTransport::backlog(const Address& to) const {
   const auto link = links_.find(to);
   return link == links_.end() ? 0 : link->second->backlog();
+}
+
+std::vector<CongestedLink> SimulatedTransport::sample_congestion() {
+  std::vector<CongestedLink> congested;
+  for (const auto& entry : links_) {
+    CongestedLink link = entry.second->sample();
+    if (link.wait >= CongestedLink::kLeastWait) congested.push_back(std::move(link));
+  }
+  return congested;
 }
 
 void SimulatedTransport::fail(const Address& to) {

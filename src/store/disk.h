@@ -56,8 +56,10 @@ class Disk {
   void require_room(uint64_t bytes) const;
 
   // The longest that a call in progress has gone without an answer from the device; a big transfer
-  // is answered once a megabyte. This is the one call that never blocks.
+  // is answered once a megabyte. This call and the next never block.
   virtual std::chrono::microseconds longest_wait() const = 0;
+  // All the bytes that it has read and written, if it counts them.
+  virtual uint64_t moved_bytes() const { return 0; }
 
  private:
   // Makes the next read of the file come from the device, and not from a cache.

@@ -157,6 +157,12 @@ void LocalDisk::read_at(const std::string& name, uint64_t offset, std::span<uint
     file.drop_cache();
     call.note_progress();
   }
+  moved_bytes_ += into.size();
+}
+
+void LocalDisk::try_reading(std::span<Piece> pieces) const {
+  direct_.read(root_, pieces);
+  for (const Piece& piece : pieces) moved_bytes_ += piece.was_read ? piece.into.size() : 0;
 }
 
 void LocalDisk::write_at(const std::string& name, uint64_t offset, ByteView bytes) {
@@ -166,6 +172,7 @@ void LocalDisk::write_at(const std::string& name, uint64_t offset, ByteView byte
     const ByteView piece = bytes.subspan(done, std::min(kPieceBytes, bytes.size() - done));
     file.write_at(offset + done, piece);
     if (piece.size() >= kLeastFlushedBytes) flush_and_drop(file);
+    moved_bytes_ += piece.size();
     call.note_progress();
   }
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -19,12 +20,13 @@ class LocalDisk final : public Disk {
 
   std::vector<Entry> list(const std::string& folder) const override;
   void read_at(const std::string& name, uint64_t offset, std::span<uint8_t> into) const override;
-  void try_reading(std::span<Piece> pieces) const override { direct_.read(root_, pieces); }
+  void try_reading(std::span<Piece> pieces) const override;
   void write_at(const std::string& name, uint64_t offset, ByteView bytes) override;
   void commit(const std::string& from, const std::string& to) override;
   void remove(const std::string& name) override;
   Space space() const override;
   std::chrono::microseconds longest_wait() const override { return timer_.longest_wait(); }
+  uint64_t moved_bytes() const override { return moved_bytes_; }
 
  private:
   void flush(const std::string& name) override;
@@ -36,6 +38,7 @@ class LocalDisk final : public Disk {
   uint64_t volume_;
   mutable CallTimer timer_;
   mutable DirectReader direct_{timer_};
+  mutable std::atomic<uint64_t> moved_bytes_ = 0;
   std::mutex mutex_;
   std::set<std::filesystem::path> durable_folders_;
 };

@@ -127,7 +127,9 @@ class Worker::Parts {
       case pb::Request::kReadCopies: return records_.read(request.read_copies(), respond);
       case pb::Request::kStoreBlobs: return blob_writer_.serve(request.store_blobs(), respond);
       case pb::Request::kReadBackup: return store_trial_.serve(request.read_backup(), respond);
-      case pb::Request::kPing: return respond(Health::echo(request.ping()));
+      case pb::Request::kPing:
+        if (request.ping().tries_the_disk()) return disk_health_.serve(request.ping(), respond);
+        return respond(Health::echo(request.ping()));
       default: return storage_.serve(std::move(request), std::move(respond));
     }
   }

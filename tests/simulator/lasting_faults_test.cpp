@@ -204,16 +204,17 @@ TEST_F(LastingFault, AWorkerWhoseLinkCrawlsIsLeftOutUntilItIsMended) {
   };
   farm_.network.slow_lines[worker(0).name] = {30 * kKilobyte};
   EXPECT_TRUE(finishes_a_new_scene(2min));
-  ASSERT_TRUE(run_until([&] { return info().slow(); }, 30s));
-  EXPECT_THAT(info().trouble(), HasSubstr("crawls"));
+  const auto is_out = [&] { return !info().up(); };
+  ASSERT_TRUE(run_until([&] { return info().quarantine() == pb::WorkerInfo::SLOW_LINK; }, 30s));
+  EXPECT_THAT(info().trouble(), HasSubstr("the link of its machine rack0 is slow"));
   run_for(2min);
-  EXPECT_TRUE(info().slow());
+  EXPECT_TRUE(is_out());
   EXPECT_FALSE(info().drained());
   Random random(4);  // A frame of middling size, since the largest take 10 s on a sound farm.
   EXPECT_TRUE(
       finishes(place(orders_.emplace_back("ann/new", toy_scenes().front(), 12, 8, random)), 10s));
   farm_.network.slow_lines.clear();
-  EXPECT_TRUE(run_until([&] { return !info().slow(); }, 3min));
+  EXPECT_TRUE(run_until([&] { return !is_out() && info().trouble().empty(); }, 3min));
   EXPECT_EQ(elections(), 0);
 }
 
@@ -224,6 +225,7 @@ TEST_F(LastingFault, NobodyCrawlsOnANetworkThatIsSlowForAll) {
   const Artist& artist = place(orders_.emplace_back("ann/new", toy_scenes()[1], 12, 8, random));
   for (int second = 0; second < 90; ++second, run_for(1s))
     ASSERT_TRUE(std::ranges::none_of(ask_about_the_farm().workers(), &pb::WorkerInfo::slow));
+  EXPECT_EQ(sightings_[Sighting::kQuarantine], 0U);
   EXPECT_TRUE(finishes(artist, 5min));
 }
 

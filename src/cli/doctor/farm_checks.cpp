@@ -229,7 +229,8 @@ void check_workers(const pb::FarmInfo& farm, Findings& findings) {
   warn_of("cut off from their peers",
           "Every worker must reach every other: check firewalls and --advertise",
           [](const Worker& worker) {
-            return !worker.up() && !worker.trouble().empty() && !worker.disk_hangs();
+            return !worker.up() && !worker.trouble().empty() && !worker.disk_hangs() &&
+                   worker.quarantine() == Worker::NONE;
           });
   warn_of("reaching no gateway", "Open the coordinators' gateway-port to them",
           [](const Worker& worker) { return worker.reaches_no_gateway(); });
@@ -241,15 +242,38 @@ void check_workers(const pb::FarmInfo& farm, Findings& findings) {
           [](const Worker& worker) {
             return worker.up() && worker.disk_wait_s() >= kLeastDiskTimeout.count();
           });
-  warn_of("slow",
-          "Look for another load on their machines, or a bad link, or lower their --threads",
-          [](const Worker& worker) { return worker.slow(); });
+  warn_of(
+      "slow", "Look for another load on their machines, or a bad link, or lower their --threads",
+      [](const Worker& worker) { return worker.slow() && worker.quarantine() == Worker::NONE; });
   warn_of("disk full or failing",
           "Free it or replace it; an empty --data-dir fills again by itself",
           [](const Worker& worker) { return worker.up() && worker.cannot_write(); });
   warn_of("under 1 GB of disk left", "Remove scenes, or add workers", [](const Worker& worker) {
     return worker.up() && !worker.cannot_write() && worker.free_bytes() < kLowDisk;
   });
+}
+
+const char* remedy_for(pb::WorkerInfo::Quarantine cause) {
+  switch (cause) {
+    case pb::WorkerInfo::SLOW_LINK:
+      return "Check that machine's network port, and what else uses it";
+    case pb::WorkerInfo::SLOW_DISK: return "Check that disk, and what else uses it";
+    default: return "Every worker must reach every other: check firewalls, routes and --advertise";
+  }
+}
+
+// The workers that share a fault have the same words for it.
+void check_quarantines(const pb::FarmInfo& farm, Findings& findings) {
+  std::map<std::string, pb::WorkerInfo::Quarantine> faults;
+  for (const pb::WorkerInfo& worker : farm.workers()) {
+    if (worker.quarantine() != pb::WorkerInfo::NONE) faults[worker.trouble()] = worker.quarantine();
+  }
+  for (const auto& fault : faults) {
+    const auto has_it = [&](const pb::WorkerInfo& one) { return one.trouble() == fault.first; };
+    findings.warning(
+        "workers", fmt::format("in quarantine: {} ({})", names_of(farm, has_it), fault.first),
+        fmt::format("{}. They rejoin by themselves once it is mended", remedy_for(fault.second)));
+  }
 }
 
 void check_twins(const pb::CoordinatorInfo& leader, Findings& findings) {
@@ -545,6 +569,7 @@ Findings check_farm(const std::vector<Visit>& visits) {
     if (&*visit.info != leader) check_agreement(*visit.info, *leader, findings);
   }
   check_workers(leader->farm(), findings);
+  check_quarantines(leader->farm(), findings);
   check_twins(*leader, findings);
   if (leader->farm().has_store()) {
     check_store(leader->farm().store(), visits, findings);

@@ -41,7 +41,6 @@ void Rounds::ask_for_the_roll() {
   pb::TakeRoll& roll = *request.mutable_gateway()->mutable_take_roll();
   if (port_ == Port::kGateway && has_a_roll_) {
     roll.set_gateway(endpoint_.transport().address());
-    handlers_.describe(roll);
     for (const auto& [worker, peer] : peers_) {
       if (peer.is_silent) roll.add_silent(worker);
     }

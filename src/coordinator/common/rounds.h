@@ -12,7 +12,6 @@ namespace ferry {
 class Rounds {
  public:
   struct Handlers {
-    std::function<void(pb::TakeRoll&)> describe = [](pb::TakeRoll&) {};
     std::function<void(const pb::GatewayAnswer&)> on_roll = [](const pb::GatewayAnswer&) {};
     // Whether a ping would have to wait behind bulk data, and so would prove nothing.
     std::function<bool(const Address&)> is_busy = [](const Address&) { return false; };

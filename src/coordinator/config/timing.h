@@ -47,9 +47,9 @@ inline constexpr Duration kBootingTime = 10min;
 
 // ---- A worker's troubles.
 
-// Reports of broken links are gathered for this long, so that the worker at fault stands out.
+// Reports of broken links are gathered for this long, so that the machine at fault stands out.
 inline constexpr Duration kBlameWindow = 1s;
-// A quarantine lasts long enough to ping the accusers, and is extended while any of them is silent.
+// A quarantine lasts at least this long, and a disk or link that lags is tried again as often.
 inline constexpr Duration kQuarantineTime = 4s;
 // A disk that makes a call wait this long hangs, however slow the other disks are.
 inline constexpr Duration kMostDiskTimeout = 60s;

@@ -74,8 +74,9 @@ void Drainer::check_can_drain(WorkerNumber worker) const {
 const Job* Drainer::job_that_needs(const std::function<bool(WorkerNumber)>& goes) const {
   std::vector<WorkerNumber> going;
   std::vector<WorkerNumber> staying;
-  for (const WorkerNumber worker : membership_.up()) {
-    if (!membership_[worker].can_inherit()) continue;
+  for (const auto& [name, worker] : membership_.known()) {
+    const Member& member = membership_[worker];
+    if (!member.can_inherit() && !(member.lags() && membership_.seems_to_run(worker))) continue;
     std::vector<WorkerNumber>& side = goes(worker) ? going : staying;
     side.push_back(worker);
   }
@@ -116,6 +117,14 @@ void Drainer::review() {
                            std::bind_front(&Drainer::hands_over_blobs, this)))
     membership_.note_blobs_handed_over();
   forget_one_of_the_dead();
+}
+
+size_t Drainer::count_last_copies_on(WorkerNumber worker) const {
+  size_t count = 0;
+  for (const auto& entry : library_.scenes()) count += entry.second.count_last_copies_on(worker);
+  for (const auto& entry : board_.jobs())
+    count += entry.second.image().count_last_copies_on(worker);
+  return count;
 }
 
 bool Drainer::hands_over_blobs(WorkerNumber worker) const {

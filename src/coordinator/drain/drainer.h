@@ -24,6 +24,8 @@ class Drainer {
   // Answers once etcd has the change. Throws NotFound, Conflict or RefusedForNow.
   void change(const pb::WorkerChange& change, const Reply& reply);
   void review();
+  // The regions and tiles that the worker has, and that no worker in service has.
+  size_t count_last_copies_on(WorkerNumber worker) const;
 
  private:
   void apply(const pb::WorkerChange& change, WorkerNumber worker);

@@ -430,6 +430,16 @@ size_t FilmLedger::count_relying_on(WorkerNumber worker, bool may_have_any) cons
   });
 }
 
+size_t FilmLedger::count_last_copies_on(WorkerNumber worker) const {
+  if (worker >= reports_.size()) return 0;
+  const auto is_in_service = std::bind_front(&Membership::is_in_service, &membership_);
+  return std::ranges::count_if(reports_[worker], [&](uint32_t tile) {
+    return !is_left_to_the_store(tile) &&
+           best_copy(tiles_[tile], is_in_service).samples < recorded_[tile] &&
+           std::ranges::count(tiles_[tile].copies, Copy{worker, recorded_[tile]}) > 0;
+  });
+}
+
 bool FilmLedger::has_every_final_state() const {
   return std::ranges::all_of(tiles_, [&](const Tile& tile) { return is_final(best_count(tile)); });
 }
@@ -496,7 +506,8 @@ std::vector<Backlog> FilmLedger::backlogs(std::span<const uint32_t> counts) cons
   for (const WorkerNumber worker : by_domain(membership_.up(), membership_)) {
     Backlog& backlog = of_those_up.emplace_back(backlogs[worker]);
     backlog.worker = worker;
-    const bool only_straggles = membership_[worker].is_straggler && !membership_[worker].crawls &&
+    const bool only_straggles = membership_[worker].is_straggler &&
+                                !membership_[worker].quarantine &&
                                 membership_[worker].hindrance.empty();
     backlog.may_steal =
         membership_.is_staying(worker) && !too_slow.contains(worker) &&

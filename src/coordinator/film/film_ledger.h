@@ -109,6 +109,8 @@ class FilmLedger {
   std::vector<uint32_t> lost_tiles() const;
   // Counts the tiles that would lose samples or a copy if this worker left.
   size_t count_relying_on(WorkerNumber worker, bool may_have_any) const;
+  // Counts the tiles whose recorded state it has, while no worker in service has as many samples.
+  size_t count_last_copies_on(WorkerNumber worker) const;
   bool has_every_final_state() const;
   bool is_started() const { return states_ > 0; }
   double progress() const { return progress_; }

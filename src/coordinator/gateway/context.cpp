@@ -22,9 +22,7 @@ GatewayContext::GatewayContext(Runtime& own_runtime, Transport& transport, OpenS
       store_reader_(own_runtime, store_,
                     [this](const Address& address) { report_doubt(endpoint, leader_, address); }),
       rounds_(endpoint, Rounds::Port::kGateway,
-              {.describe = std::bind_front(&LinkGauge::describe, &gauge_),
-               .on_roll = std::bind_front(&LinkGauge::review, &gauge_),
-               .is_busy = std::bind_front(&GatewayContext::is_sending_to, this),
+              {.is_busy = std::bind_front(&GatewayContext::is_sending_to, this),
                .on_silence = [this](const Address& worker, const pb::Response& failure) {
                  while (is_sending_to(worker))
                    end_chunk(worker, chunks_.at(worker).begin()->first, failure);

@@ -2,7 +2,6 @@
 
 #include "coordinator/common/reply.h"
 #include "coordinator/common/rounds.h"
-#include "coordinator/gateway/link_gauge.h"
 #include "protocol/stored/store_reader.h"
 #include "protocol/terms.h"
 #include "protocol/wire/endpoint.h"
@@ -39,7 +38,6 @@ class GatewayContext {
   StoreReader store_reader_;
   std::map<Address, std::map<uint64_t, Endpoint::Reply>> chunks_;  // That are under way.
   uint64_t last_chunk_ = 0;
-  LinkGauge gauge_{endpoint, std::bind_front(&GatewayContext::is_sending_to, this)};
   Rounds rounds_;
 };
 

@@ -126,6 +126,14 @@ size_t KeptImage::count_relying_on(WorkerNumber worker) const {
   return max<size_t>(reports_.count_on(worker), may_have_more(worker) ? 1 : 0);
 }
 
+// A closed job goes by its last audit, which does not say whose the tiles are.
+size_t KeptImage::count_last_copies_on(WorkerNumber worker) const {
+  if (job_.has_ended() && !job_.is_done()) return 0;
+  if (film_ != nullptr) return film_->count_last_copies_on(worker);
+  const bool is_at_risk = findings_.has_lost_tiles || findings_.has_leaving_tiles;
+  return is_at_risk && !is_safe_in_the_store() ? reports_.count_on(worker) : 0;
+}
+
 bool KeptImage::holds_up_a_drain() const {
   const auto may_have_some = std::bind_front(&KeptImage::may_have_more, this);
   return job_.has_ended() && !job_.is_done() &&

@@ -49,6 +49,8 @@ class KeptImage {
   bool has_lost_tiles_for_good(Duration patience) const;
   // Counts the tiles for which a worker that is leaving, or down, may still be needed.
   size_t count_relying_on(WorkerNumber worker) const;
+  // Counts the tiles that the worker may have, and that no worker in service has.
+  size_t count_last_copies_on(WorkerNumber worker) const;
   // Whether a departing worker would leave tiles to the store, which has not been seen to have them
   // since the worker began to leave. Those tiles rely on the worker until the packs are listed.
   bool needs_listing_for(WorkerNumber worker) const;

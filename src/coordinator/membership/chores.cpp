@@ -24,20 +24,12 @@ std::vector<WorkerNumber> those_to_spare(std::span<const Member> members, const 
 void Chores::hear(const pb::TakeRoll& roll, Instant now) {
   if (roll.gateway().empty()) return;
   if (gateways_.size() < kMostGateways || gateways_.contains(roll.gateway()))
-    gateways_[roll.gateway()] = {now,
-                                 {roll.silent().begin(), roll.silent().end()},
-                                 {roll.crawling().begin(), roll.crawling().end()}};
+    gateways_[roll.gateway()] = {now, {roll.silent().begin(), roll.silent().end()}};
 }
 
 bool Chores::reaches_no_gateway(const Member& member) const {
   return !gateways_.empty() && std::ranges::all_of(gateways_, [&](const auto& entry) {
     return entry.second.silent.contains(member.record.address());
-  });
-}
-
-bool Chores::crawls(const Member& member) const {
-  return std::ranges::any_of(gateways_, [&](const auto& entry) {
-    return entry.second.crawling.contains(member.record.address());
   });
 }
 
@@ -60,7 +52,7 @@ bool Chores::review(std::span<const Member> members, bool store_works, Instant n
       const std::set<std::string>& silent = entry.second.silent;
       return silent.contains(member.record.address()) && 2 * std::ssize(silent) <= up;
     };
-    return member.crawls || reaches_no_gateway(member) ||
+    return member.has(pb::WorkerInfo::SLOW_LINK) || reaches_no_gateway(member) ||
            std::ranges::any_of(gateways_, is_silent_to);
   };
   // Tiles move only for a silence that no load explains: it lasts, while heartbeats come in time.
@@ -68,7 +60,7 @@ bool Chores::review(std::span<const Member> members, bool store_works, Instant n
   const auto misses_the_gateways = [&](const Member& member) {
     Instant& last_reached = last_reached_a_gateway_[member.record.number()];
     if (!reaches_no_gateway(member)) last_reached = now;
-    return member.crawls ||
+    return member.has(pb::WorkerInfo::SLOW_LINK) ||
            member.last_heard - std::max(last_reached, member.long_silence_ended) >= kRepairDelay;
   };
   const decltype(spared_) before = std::move(spared_);

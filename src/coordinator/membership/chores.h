@@ -27,13 +27,11 @@ class Chores {
     return spared_[static_cast<size_t>(chore)];
   }
   bool reaches_no_gateway(const Member& member) const;
-  bool crawls(const Member& member) const;
 
  private:
   struct Gateway {
     Instant last_heard;
     std::set<std::string> silent;
-    std::set<std::string> crawling;
   };
 
   std::map<std::string, Gateway> gateways_;      // By address.

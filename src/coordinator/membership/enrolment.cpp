@@ -46,7 +46,8 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   }
   if (claimed.threads() == 0) throw BadInput("it has no threads");
   if (claimed.incarnation() == 0) throw BadInput("it has drawn no incarnation");
-  if (claimed.ByteSizeLong() > kMaxRecordBytes) throw BadInput("its name or domain is too long");
+  if (claimed.ByteSizeLong() > kMaxRecordBytes || heartbeat.machine().size() > kMaxRecordBytes)
+    throw BadInput("its name or domain is too long");
   const auto known = numbers_.find(claimed.name());
   if (known == numbers_.end() && heartbeat.goodbye()) return nullptr;
   const WorkerNumber number = known != numbers_.end() ? known->second : enroll(claimed.name());
@@ -64,7 +65,11 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
     member.rivalled_at.reset();
     admit(member, claimed);
   }
+  member.machine = heartbeat.machine().empty() ? claimed.address() : heartbeat.machine();
+  member.volume = heartbeat.volume();
   detector_.hear(member, heartbeat);
+  cuts_.hear(member, heartbeat);
+  lags_.hear(number, heartbeat);
   context_.disks.hear(number, heartbeat);
   member.blob_changes = heartbeat.blob_changes();
   member.disk_use = heartbeat.disk_use();
@@ -85,8 +90,6 @@ Membership::Member* Membership::hear(const pb::Heartbeat& heartbeat) {
   member.cannot_read_store = heartbeat.cannot_read_store();
   member.lacks_the_store = heartbeat.lacks_the_store() || puts_astray;
   member.store_trouble = fmt::format("{:.500}", store_trouble);
-  if (heartbeat.metrics().links().late_messages() > member.metrics.links().late_messages())
-    last_late_message_ = now;
   member.metrics = heartbeat.metrics();
   member.clock_offset = heartbeat.unix_seconds() - context_.runtime.unix_seconds();
   speeds_.hear(number, heartbeat, now);
@@ -157,11 +160,14 @@ void Membership::admit(Member& member, const pb::WorkerRecord& claimed) {
   member.recorded = member.said_goodbye = member.has_notice = member.is_released = false;
   member.reported = member.sent = member.expected = 0;
   member.unreported_below = unreported_below_ = ~0U;
-  member.quarantined_until = member.puts_astray_until = {};
+  member.puts_astray_until = {};
+  member.unreachable.clear();
+  member.quarantine.reset();
   member.needed_for.reset();
   live_workers_changed_ = true;
   const auto number = static_cast<WorkerNumber>(record.number());
   speeds_.forget(number);
+  lags_.forget(number);
   on_restart_(number);
   save(member);
 }
@@ -193,6 +199,7 @@ void Membership::forget(WorkerNumber worker) {
   member.last_heard = member.last_in_touch = {};
   member.former_incarnations.clear();
   member.unreachable.clear();
+  member.quarantine.reset();
   live_workers_changed_ = true;
   context_.history.write({{record_key(worker), member.record.SerializeAsString()}});
 }

@@ -6,8 +6,7 @@
 namespace ferry {
 
 // Gathers the evidence that a worker is down: that its process is gone, that for some seconds it
-// has sent no heartbeat or received no plan, that its disk hangs, or that it and its peers cannot
-// reach each other.
+// has sent no heartbeat or received no plan, or that its disk hangs.
 //
 // A false alarm costs only time, but so does every moment for which a death goes unnoticed. Silence
 // alone cannot tell a dead worker from a busy one. So a silent worker's port is probed: the
@@ -22,16 +21,14 @@ class FailureDetector {
   // Whether the worker is up, or is down although its process still runs.
   bool seems_to_run(const Member& member) const;
   Duration silence_limit(const Member& member) const;
+  // How much longer than usual it now waits, because the workers are short of CPU time.
+  Duration allowance() const { return silence_limit_ - kLeastSilence; }
 
  private:
   void review_silence_limit();
   void review_member(Member& member, Instant now, Duration gap);
   void probe_domain_of(Member& member);
   void probe(Member& member);
-  void quarantine_a_cut_off_worker();
-  bool should_change_places(uint32_t worker, std::vector<uint32_t> kept_out) const;
-  // Counts, up to two, the domains that could write if one worker went out and these came in.
-  size_t count_domains(uint32_t without, std::span<const uint32_t> with = {}) const;
   void find_hung_disks();
 
   LeaderContext& context_;
@@ -40,7 +37,6 @@ class FailureDetector {
   Instant last_review_ = started_at_;
   Duration silence_limit_ = kLeastSilence;
   int probes_left_ = 0;  // In this review.
-  std::optional<Instant> links_broken_since_;
   Lifetime lifetime_;
 };
 

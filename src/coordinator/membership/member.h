@@ -1,6 +1,7 @@
 #pragma once
 
 #include "coordinator/config/timing.h"
+#include "coordinator/membership/quarantine.h"
 #include "coordinator/membership/standing.h"
 #include "protocol/control.pb.h"
 #include "protocol/memory_budget.h"
@@ -36,7 +37,6 @@ struct Member {
   Instant last_restart;
   uint32_t quick_restarts = 0;  // How many it has had in a row, each soon after the last.
   bool is_straggler = false;
-  bool crawls = false;    // As in gateway/link_gauge.h.
   std::string hindrance;  // Why it gets nowhere with some job, if it does.
 
   uint64_t blob_changes = 0;
@@ -54,9 +54,12 @@ struct Member {
   bool disk_hangs = false;
   pb::ProcessMetrics metrics;
   double clock_offset = 0;
-  std::vector<uint32_t> unreachable;
-  std::vector<uint32_t> accusers;  // The peers that it could not reach when it was quarantined.
-  Instant quarantined_until;
+  std::string machine;
+  uint64_t volume = 0;
+  std::map<WorkerNumber, Instant> unreachable;  // The peers that it cannot reach, and since when.
+  std::optional<Quarantine> quarantine;
+  // A worker in quarantine is handing over its last copies, and this one could not fetch them.
+  bool is_no_heir = false;
 
   // While the worker is leaving or released: why the farm still needs it, or an empty string once
   // it may go. It has no value until the Drainer has looked.
@@ -83,11 +86,15 @@ struct Member {
   bool keeps_crashing(Instant now) const {
     return quick_restarts >= 3 && now - last_restart < kReliefTime;
   }
+  bool has(Quarantine::Cause cause) const { return quarantine && quarantine->cause == cause; }
+  bool lags() const { return quarantine && !has(pb::WorkerInfo::CUT); }
+  bool is_in_service() const { return is_up() && !quarantine; }
   bool may_go() const { return needed_for && needed_for->empty(); }
   bool is_drained() const { return may_go() && !has_notice && record.draining(); }
   // Whether it is to leave, as far as the farm can spare it.
-  bool is_unwanted() const { return record.draining() || crawls; }
+  bool is_unwanted() const { return record.draining() || lags(); }
   bool can_inherit() const { return is_up() && !cannot_write && !has_notice; }
+  WorkerNumber number() const { return static_cast<WorkerNumber>(record.number()); }
   MemoryBudget budget() const { return {record.memory(), record.threads()}; }
 };
 

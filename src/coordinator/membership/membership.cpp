@@ -15,8 +15,6 @@ pb::Response Membership::take_roll(const pb::TakeRoll& roll) {
   pb::Response response;
   pb::GatewayAnswer& answer = *response.mutable_gateway();
   answer.set_farm(context_.farm.id());
-  answer.set_has_late_messages(last_late_message_ &&
-                               context_.runtime.now() - *last_late_message_ < kMostSilence);
   if (context_.farm.store_is_marked()) answer.set_store(context_.farm.store());
   for (const auto& [name, worker] : numbers_) {
     const Member& member = members_[worker];
@@ -69,22 +67,47 @@ bool Membership::may_inherit_soon(const Member& member) const {
                          has_a_store() ? kRepairDelay : kBootingTime);
 }
 
-// They must be few, and the rest must have the memory for the largest scene.
-bool Membership::can_spare_the_crawling() const {
-  size_t crawling = 0;
+// The rest must be enough to take new work, and have the memory for the largest scene.
+bool Membership::can_spare_the_lagging() const {
+  if (std::ranges::none_of(members_, &Member::lags) || needs_the_draining_ ||
+      context_.disks.keeps_the_draining())
+    return false;
+  std::vector<WorkerNumber> rest;
+  std::vector<WorkerNumber> lagging;
   uint64_t memory = 0;
-  for (const Member& member : members_) crawling += member.is_up() && member.crawls ? 1 : 0;
-  if (crawling == 0 || 2 * crawling >= up_.size() || needs_the_draining_) return false;
-  for (const Member& member : members_)
-    memory += member.can_inherit() && !member.is_unwanted() ? member.budget().scene : 0;
-  return memory >= needed_memory_ &&
-         can_spare([&](WorkerNumber one) { return members_[one].is_unwanted(); });
+  for (const Member& member : members_) {
+    if (member.lags()) lagging.push_back(member.number());
+    if (!member.can_inherit() || member.quarantine || member.record.draining()) continue;
+    memory += member.budget().scene;
+    if (!context_.disks.is_out_of_room(member.number())) rest.push_back(member.number());
+  }
+  if (rest.size() <= lagging.size() || memory < needed_memory_) return false;
+  if (spans_domains(rest)) return true;
+  lagging.push_back(rest.front());
+  return !spans_domains(lagging);
+}
+
+// A new verdict is looked at before it takes effect, so that no last copy is ever out of reach.
+void Membership::review_recalls(bool is_due) {
+  is_due |=
+      recalls_reviewed_at_ != revision_ || std::ranges::any_of(members_, [](const Member& one) {
+        return one.quarantine && !one.quarantine->is_counted();
+      });
+  if (!is_due) return;
+  recalls_reviewed_at_ = revision_;
+  for (Member& member : members_) {
+    if (!member.quarantine) continue;
+    const bool can_hand_over = detector_.seems_to_run(member) && cuts_.has_an_heir(member);
+    member.quarantine->note_last_copies(can_hand_over ? count_last_copies_(member.number()) : 0,
+                                        last_review_);
+  }
+  cuts_.review_heirs();
 }
 
 // What the farm can spare depends on who is up, so that is judged first. Returns true if anything
 // has changed but why some worker is down.
 bool Membership::judge_all() {
-  Circumstances farm{last_review_};
+  Circumstances farm{.now = last_review_, .spares_the_lagging = can_spare_the_lagging()};
   size_t crashing = 0;
   bool has_drains = false;
   for (Member& member : members_) {
@@ -106,7 +129,6 @@ bool Membership::judge_all() {
   farm.spares_the_draining = has_drains && !needs_the_draining_ && can_spare([&](WorkerNumber one) {
                                return members_[one].record.draining();
                              });
-  farm.spares_the_crawling = can_spare_the_crawling();
   // To relieve most of the farm would only overload the rest.
   farm.spares_the_crashing = 2 * crashing <= numbers_.size();
   bool has_changed = false;
@@ -128,11 +150,15 @@ bool Membership::judge_all() {
 void Membership::review() {
   last_review_ = context_.runtime.now();
   detector_.review();
-  if (last_review_ >= next_upkeep_) {
+  cuts_.review(detector_.allowance());
+  const bool is_upkeep_due = last_review_ >= next_upkeep_;
+  if (is_upkeep_due) {
     next_upkeep_ = last_review_ + kUpkeepPeriod / kLeaderTick * leader_tick(up_.size());
+    lags_.review();
     review_speeds();
     review_chores();
   }
+  review_recalls(is_upkeep_due);
 
   if (store_is_out_of_reach_ != context_.store.is_out_of_reach) ++copies_revision_;
   store_is_out_of_reach_ = context_.store.is_out_of_reach;
@@ -235,12 +261,6 @@ void Membership::review_absences() {
 }
 
 void Membership::review_chores() {
-  for (Member& member : members_) {
-    const bool crawls = chores_.crawls(member);
-    if (crawls && !member.crawls)
-      context_.runtime.warn("worker {} crawls", LogField("worker", member.record.name()));
-    member.crawls = crawls;
-  }
   const bool store_works = has_a_store() && context_.store.link().trouble().empty();
   if (chores_.review(members_, store_works, last_review_)) ++copies_revision_;
 }
@@ -288,8 +308,8 @@ void Membership::list_live_workers() {
     const pb::WorkerRecord& record = member.record;
     std::optional<pb::Peer>& listing = member.listing;
     const bool relays =
-        !member.has_notice && !member.is_straggler && !member.crawls && !member.is_drained();
-    const bool relieved = member.crawls || is_relieved(static_cast<WorkerNumber>(record.number()));
+        !member.has_notice && !member.is_straggler && !member.quarantine && !member.is_drained();
+    const bool relieved = member.quarantine || is_relieved(member.number());
     const bool is_current = listing && listing->session() == record.session() &&
                             listing->drained() == member.is_drained() &&
                             listing->is_no_relay() != relays && listing->is_relieved() == relieved;
@@ -367,7 +387,8 @@ bool Membership::is_worth_awaiting(WorkerNumber worker, bool had_the_copy) const
     return !is_missed || last_review_ - member.down_since < kLeastSilence;
   }
   had_the_copy |= !member.recorded;  // It has just restarted, and has yet to report.
-  return had_the_copy && last_review_ - member.last_heard < kRestartTime;
+  const Instant gone_since = member.quarantine ? member.down_since : member.last_heard;
+  return had_the_copy && last_review_ - gone_since < kRestartTime;
 }
 
 uint32_t Membership::copies_among(std::span<const WorkerNumber> workers) const {
@@ -430,7 +451,9 @@ pb::WorkerInfo Membership::info(WorkerNumber worker) const {
   info.set_reaches_no_gateway(member.is_up() && chores_.reaches_no_gateway(member));
   info.set_free_bytes(context_.disks[worker].free);
   *info.mutable_disk_use() = member.disk_use;
-  info.set_slow(is_relieved(worker) || (member.is_up() && member.crawls));
+  info.set_slow(is_relieved(worker) || (member.is_up() && member.lags()));
+  if (member.quarantine && (member.is_up() || member.standing == Standing::kQuarantined))
+    info.set_quarantine(member.quarantine->cause);
   info.set_speed(speed(worker));
   info.set_cannot_write(member.cannot_write);
   if (seems_to_run(worker)) {

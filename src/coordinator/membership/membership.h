@@ -4,7 +4,9 @@
 
 #include "coordinator/membership/chores.h"
 #include "coordinator/membership/copy_set.h"
+#include "coordinator/membership/cut_finder.h"
 #include "coordinator/membership/failure_detector.h"
+#include "coordinator/membership/lag_finder.h"
 #include "coordinator/membership/ring.h"
 #include "coordinator/membership/speeds.h"
 
@@ -45,10 +47,14 @@ class Membership {
   }
   // The geometry of the largest scene.
   void set_needed_memory(uint64_t bytes) { needed_memory_ = bytes; }
-  // Whether some job fits only workers that are draining or crawl, which then go on working.
+  // Whether some job fits only workers that are draining or lag, which then go on working.
   void set_needs_the_draining(bool needs) { needs_the_draining_ = needs; }
   // Call it once no region or other blob is only on workers that have notice.
   void note_blobs_handed_over() { blobs_handed_over_at_ = revision_; }
+  // `count` counts the regions and tiles that a worker has, and that none in service has.
+  void count_last_copies_with(std::function<size_t(WorkerNumber)> count) {
+    count_last_copies_ = std::move(count);
+  }
   // Names the workers that get nowhere with some job, and says why.
   void set_hindered(const std::map<WorkerNumber, std::string>& workers);
 
@@ -64,6 +70,7 @@ class Membership {
   bool is_up(uint32_t worker) const { return standing(worker) >= Standing::kLeaving; }
   bool is_staying(uint32_t worker) const { return standing(worker) > Standing::kLeaving; }
   bool can_write(uint32_t worker) const { return standing(worker) >= Standing::kRelieved; }
+  bool is_in_service(WorkerNumber worker) const { return members_[worker].is_in_service(); }
   bool is_relieved(WorkerNumber worker) const {
     return standing(worker) == Standing::kRelieved || standing(worker) == Standing::kUnfit;
   }
@@ -227,7 +234,8 @@ class Membership {
 
   bool awaits_the_store(const Member& member) const;
   bool may_inherit_soon(const Member& member) const;
-  bool can_spare_the_crawling() const;
+  bool can_spare_the_lagging() const;
+  void review_recalls(bool is_due);
   void begin_departure(Member& member);
   bool judge_all();
   void list_by_standing();
@@ -250,6 +258,10 @@ class Membership {
   std::function<void(WorkerNumber)> on_restart_;
   std::vector<Member> members_;
   FailureDetector detector_{context_, members_};
+  LagFinder lags_{context_.endpoint, members_};
+  CutFinder cuts_{context_.runtime, members_, lags_};
+  std::function<size_t(WorkerNumber)> count_last_copies_ = [](WorkerNumber) { return 0; };
+  uint64_t recalls_reviewed_at_ = 0;  // A `revision`.
   std::vector<Traits> traits_;
   std::map<std::string, WorkerNumber> numbers_;
   std::vector<WorkerNumber> up_;
@@ -259,7 +271,6 @@ class Membership {
   std::vector<WorkerNumber> homes_;
   Speeds speeds_;
   Chores chores_;
-  std::optional<Instant> last_late_message_;
   uint64_t needed_memory_ = 0;
   bool needs_the_draining_ = false;
   Instant next_upkeep_;

@@ -10,15 +10,15 @@ struct Member;
 // evidence to its Member. The order matters: each group may do all that the groups before it may.
 enum class Standing : uint8_t {
   // Down. It gets no work, and its copies do not count.
-  kSilent,   // Or its process is gone, it hears no plans, or etcd has yet to record its session.
-  kCutOff,   // It and its peers cannot reach each other.
-  kHung,     // Its disk hangs, so any of its threads may be stuck.
-  kStopped,  // It has said goodbye.
+  kSilent,  // Or its process is gone, it hears no plans, or etcd has yet to record its session.
+  kQuarantined,  // Its machine is only half alive.
+  kHung,         // Its disk hangs, so any of its threads may be stuck.
+  kStopped,      // It has said goodbye.
   // Up. Its copies may be read.
   kLeaving,
   // Staying. Its copies count.
   kUnfit,  // It is both full and relieved.
-  kFull,   // Its disk is full or failing, but it serves rays.
+  kFull,   // It takes no copies, usually since its disk is full or failing, but it serves rays.
   // Writable. It is given copies.
   kRelieved,  // It is given rays and tiles only if nobody else can take them.
   kWorking,
@@ -31,7 +31,7 @@ struct Circumstances {
   bool has_an_heir = false;  // Some worker could take the last copies of those that have notice.
   bool spares_the_draining = false;
   bool spares_the_crashing = false;
-  bool spares_the_crawling = false;
+  bool spares_the_lagging = false;
 };
 
 Standing judge(const Member& member, const Circumstances& farm);

@@ -494,7 +494,7 @@ std::string HeldScene::describe_loss() const {
     const pb::WorkerInfo worker = membership_.info(holder);
     const char* why_down = worker.disk_hangs() ? "its disk hangs" : "down";
     machines.insert(
-        fmt::format("{} ({})", worker.name(), worker.up() ? "up, but its copy is gone" : why_down));
+        fmt::format("{} ({})", worker.name(), worker.up() ? "up, but it has no copy" : why_down));
   }
   const size_t named = min(kRegionsNamed, lost_regions().size());
   return fmt::format(

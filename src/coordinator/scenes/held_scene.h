@@ -169,6 +169,10 @@ class HeldScene {
   const std::vector<uint32_t>& lost_regions() const { return copies_.lost(); }
   // Counts the regions that would be short of copies if this worker left.
   size_t count_relying_on(WorkerNumber worker) const;
+  size_t count_last_copies_on(WorkerNumber worker) const {
+    const bool is_needed = is_repaired() && !is_shelved() && !is_safe_in_the_store();
+    return is_needed ? copies_.count_last_copies_on(worker) : 0;
+  }
   std::string describe_loss() const;
   pb::SceneInfo info() const;
 

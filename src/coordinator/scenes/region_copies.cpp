@@ -206,6 +206,14 @@ Holders RegionCopies::sound_holders(uint32_t region) const {
   return sound;
 }
 
+size_t RegionCopies::count_last_copies_on(WorkerNumber worker) const {
+  return std::ranges::count_if(reported_by(worker), [&](uint32_t region) {
+    return std::ranges::none_of(placement_[region], [&](WorkerNumber holder) {
+      return membership_.is_in_service(holder) && is_whole_on(holder, region);
+    });
+  });
+}
+
 WorkerNumber RegionCopies::fetcher_of(uint32_t region) const {
   if (servers_[region] != kNoWorker || !context_.store.exists()) return kNoWorker;
   WorkerNumber fetcher = kNoWorker;
@@ -302,6 +310,11 @@ bool RegionCopies::replace_absent_holders() {
   return all_have_places;
 }
 
+// A worker that has restarted is down until that is recorded, and has not listed its disk yet.
+bool RegionCopies::may_be_whole_on(WorkerNumber worker, uint32_t region) {
+  return is_whole_on(worker, region) || (!membership_.is_up(worker) && !holding(worker).is_known);
+}
+
 bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {
   drop_the_overdrawn(region);
   Holders holders = placement_[region];
@@ -309,10 +322,7 @@ bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {
     if (servers_[region] == kNoWorker && membership_[holder].record.forgotten())
       forgotten_holders_.insert(membership_[holder].record.name());
   }
-  // A worker that has restarted is down until that is recorded, and has not listed its disk yet.
-  const auto is_whole = [&](WorkerNumber worker) {
-    return is_whole_on(worker, region) || (!membership_.is_up(worker) && !holding(worker).is_known);
-  };
+  const auto is_whole = [&](WorkerNumber worker) { return may_be_whole_on(worker, region); };
   terms_.sheds_copies = terms_.is_stored && !context_.store.is_failing && spread().copies == 1 &&
                         context_.disks.concession() == Spread{1};
   if (!mend_holders(holders, region, sizes_[region], membership_, wait_for_the_absent, is_whole,
@@ -322,20 +332,25 @@ bool RegionCopies::mend(uint32_t region, bool wait_for_the_absent) {
   return true;
 }
 
-// It never displaces another of them, which may only have yet to report.
+// It never displaces another of them, which may only have yet to report. A finder may have none of
+// the region's other blobs, so the first holders that are down and had all of it keep their places.
 void RegionCopies::adopt(uint32_t region, std::span<const WorkerNumber> finders) {
   Holders holders = placement_[region];
   const auto newcomer = std::ranges::find_if(
       finders, [&](WorkerNumber worker) { return std::ranges::count(holders, worker) == 0; });
   if (newcomer == finders.end()) return;
+  const auto rest = std::ranges::stable_partition(holders, [&](WorkerNumber worker) {
+    return !membership_[worker].record.forgotten() && may_be_whole_on(worker, region);
+  });
+  const auto kept = min<ptrdiff_t>(rest.begin() - holders.begin(), membership_.most_copies());
   if (holders.size() >= most_holders(membership_)) {
-    const auto spare = std::find_if(holders.rbegin(), holders.rend(), [&](WorkerNumber worker) {
-      return std::ranges::count(finders, worker) == 0;
+    const auto spare = std::find_if(holders.rbegin(), holders.rend() - kept, [&](WorkerNumber one) {
+      return std::ranges::count(finders, one) == 0;
     });
-    if (spare == holders.rend()) return;
+    if (spare == holders.rend() - kept) return;
     holders.erase(std::next(spare).base());
   }
-  holders.insert(holders.begin(), *newcomer);
+  holders.insert(holders.begin() + kept, *newcomer);
   place(region, holders);
 }
 

@@ -64,6 +64,8 @@ class RegionCopies {
   }
   // The region's holders that are up, and have all of it.
   Holders sound_holders(uint32_t region) const;
+  // Counts the regions that the worker has, and that no holder in service has.
+  size_t count_last_copies_on(WorkerNumber worker) const;
 
   // Whether every region is whole on workers of two failure domains that are up and staying.
   bool are_all_in_two_domains() const;
@@ -119,6 +121,7 @@ class RegionCopies {
   void notice_changed_workers();
   void remember_short_regions();
   void survey(uint32_t region, Holders& sound);
+  bool may_be_whole_on(WorkerNumber worker, uint32_t region);
   bool mend(uint32_t region, bool wait_for_the_absent);
   void check_returns();
   bool is_being_handed_over(uint32_t region) const;

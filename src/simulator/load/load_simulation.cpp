@@ -19,6 +19,8 @@ constexpr Duration kPauseBetweenDrafts = 1s;
 constexpr uint32_t kSamplesBesideDrafts = 256;
 constexpr Duration kLinkOutage = 100ms;
 constexpr Duration kPacketLatency = 500us;
+// As when the threads of a machine's workers share 30 operations a second.
+constexpr Duration kSlowDiskCall = 600ms;
 
 Scenario farm_for(const LoadScenario& load) {
   return {.seed = load.seed,
@@ -67,6 +69,11 @@ class LoadSimulation {
     };
     farm_.configure_worker = [=](WorkerOptions& options) { options.rent_bytes = rent_bytes; };
     if (load.ports) use_packets();
+    if (load.fault == LoadScenario::Fault::kSlowDisk) {
+      const std::vector<Machine*> housemates = machine_at(0);
+      for (Machine* worker : std::span(housemates).subspan(1))
+        worker->disk.share_volume_of(housemates.front()->disk);
+    }
   }
 
   std::vector<FrameReport> run() {
@@ -276,6 +283,7 @@ class LoadSimulation {
         report.failure = info.reason();
         return;
       }
+      report.was_paused |= info.state() == pb::JobInfo::PAUSED;
       if (timeline_.now() - start > kLongestRound)
         throw Violation("job {} stands at {:.0f}%. {}", job, 100 * info.progress(), info.reason());
       pass(kStep);
@@ -300,6 +308,14 @@ class LoadSimulation {
     report.counters = info.counters();
     request.mutable_explain()->set_job(job);
     report.retries = ask(request).explanation().retries();
+    report.quarantines = sightings_[Sighting::kQuarantine];
+    if (report.quarantines == 0) return;
+    request.mutable_farm();
+    const pb::FarmInfo farm = ask(request).farm();
+    for (const pb::WorkerInfo& worker : farm.workers()) {
+      if (worker.quarantine() != pb::WorkerInfo::NONE)
+        report.in_quarantine[worker.name()] = worker.trouble();
+    }
   }
 
   double handover_seconds(uint32_t job) {
@@ -340,7 +356,7 @@ class LoadSimulation {
         for (auto& [machine, work] : work_.rbegin()->second) work.meets_impossible_rays = true;
         return;
       case LoadScenario::Fault::kLoseHottestMachine:
-      case LoadScenario::Fault::kFreezeHottestMachine:
+      case LoadScenario::Fault::kFreezeHottestMachine: {
         const std::string domain = hottest_worker().domain;
         for (Machine* machine : farm_.remaining(Machine::Role::kWorker)) {
           if (machine->domain != domain) continue;
@@ -350,7 +366,42 @@ class LoadSimulation {
             machine->running->process.pause();
           }
         }
+        return;
+      }
+      default:
+        set_half_alive(fault, true);
+        timeline_.after(1s * load_.fault_seconds, [this, fault] { set_half_alive(fault, false); });
     }
+  }
+
+  // The workers of the machine that is so many after the one in the middle.
+  std::vector<Machine*> machine_at(uint32_t offset) {
+    std::vector<Machine*> workers = farm_.remaining(Machine::Role::kWorker);
+    const std::string domain =
+        workers[(load_.workers / 2 + offset * load_.workers_per_machine) % load_.workers]->domain;
+    std::erase_if(workers, [&](const Machine* worker) { return worker->domain != domain; });
+    return workers;
+  }
+
+  void set_half_alive(LoadScenario::Fault fault, bool is_on) {
+    using enum LoadScenario::Fault;
+    timeline_.log("load", "the fault {}", is_on ? "begins" : "ends");
+    const std::vector<Machine*> victims = machine_at(0);
+    if (fault == kSlowLink)
+      return packets_.slow_down(victims.front()->domain, is_on ? load_.link_slowness : 1);
+    for (Machine* worker : victims) {
+      if (fault == kSlowDisk) worker->disk.latency.set_delay(is_on ? kSlowDiskCall : Duration{});
+      if (fault == kHalfSpeed) worker->hardware.slowness = is_on ? 2 : 1;
+    }
+    farm_.network.cuts.clear();
+    if (!is_on || (fault != kCutFromAnother && fault != kCutTwoFromTwo)) return;
+    // The machines of one side are neighbours, which hold each other's copies.
+    std::array<Network::Hosts, 2> sides;
+    const uint32_t width = fault == kCutTwoFromTwo ? 2 : 1;
+    for (uint32_t offset = 0; offset < 2 * width; ++offset) {
+      for (const Machine* worker : machine_at(offset)) sides[offset / width].insert(worker->name);
+    }
+    farm_.network.cuts = {{0, {sides[0], sides[1]}}, {1, {sides[1], sides[0]}}};
   }
 
   // For a moment, every connection that the worker has made is reset as soon as it is used.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,13 @@ struct LoadScenario {
     kFreezeHottestMachine,
     kLoseLeader,
     kBreakLinks,
-    kDamageScene
+    kDamageScene,
+    // These leave the machine in the middle half alive, for `fault_seconds`.
+    kCutFromAnother,
+    kCutTwoFromTwo,
+    kSlowLink,
+    kSlowDisk,
+    kHalfSpeed
   };
 
   uint64_t seed = 1;
@@ -57,6 +64,8 @@ struct LoadScenario {
   // It strikes in the last round, when this share of the first frame's paths have been started.
   Fault fault = Fault::kNone;
   double fault_at = 0.5;
+  uint32_t fault_seconds = 60;
+  double link_slowness = 15;  // It leaves the default ports about 100 Mbit/s.
 
   // After the rounds, another artist sends small frames of the first view, one at a time.
   struct Drafts {
@@ -95,6 +104,11 @@ struct FrameReport {
   PacketNetwork::Counts network;
   LinkTroubles troubles;
   pb::JobCounters counters;
+  bool was_paused = false;
+  // These two are of the whole farm when the frame ended: how often a worker had been put in
+  // quarantine, and what `status` said of those that were in it.
+  uint64_t quarantines = 0;
+  std::map<std::string, std::string> in_quarantine;
   std::string failure;               // Empty unless the job failed.
   pb::Explanation::Retries retries;  // As `ferry explain` is told of them.
 };

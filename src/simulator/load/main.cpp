@@ -15,7 +15,12 @@ void add_options(CLI::App& app, LoadScenario& load) {
       {"lose-hottest", kLoseHottestMachine},
       {"freeze-hottest", kFreezeHottestMachine},
       {"lose-leader", kLoseLeader},
-      {"break-links", kBreakLinks}};
+      {"break-links", kBreakLinks},
+      {"cut", kCutFromAnother},
+      {"cut-two", kCutTwoFromTwo},
+      {"slow-link", kSlowLink},
+      {"slow-disk", kSlowDisk},
+      {"half-speed", kHalfSpeed}};
   app.option_defaults()->always_capture_default();
   app.add_option("rounds", load.rounds,
                  "Frames, one after another: waterfront, aerial, market, or relit for the last "
@@ -50,6 +55,8 @@ void add_options(CLI::App& app, LoadScenario& load) {
   app.add_option("--fault", load.fault, "What strikes the last round")
       ->transform(CLI::CheckedTransformer(faults));
   app.add_option("--at", load.fault_at, "The share of its paths that have been started by then");
+  app.add_option("--lasts", load.fault_seconds, "The seconds for which a machine is half alive");
+  app.add_option("--link-slowness", load.link_slowness, "How many times as slow a slow link is");
   app.add_option("--drafts", load.drafts.count, "Small frames to send after the rounds");
   app.add_option("--draft-width", load.drafts.width);
   app.add_option("--draft-height", load.drafts.height);
@@ -74,6 +81,11 @@ void print(const std::vector<FrameReport>& reports, bool with_counters) {
           "  Its light cache came after {:.2f} s. All workers had begun the frame {:.3f} s "
           "after the training's last ray.\n",
           frame.cache_seconds, frame.handover_seconds);
+    }
+    if (frame.was_paused) fmt::print("  It was paused.\n");
+    if (!frame.in_quarantine.empty()) {
+      fmt::print("  {} workers were then in quarantine. The first: {}.\n",
+                 frame.in_quarantine.size(), frame.in_quarantine.begin()->second);
     }
     if (with_counters) fmt::print("  {}\n", frame.counters.ShortDebugString());
   }
@@ -119,7 +131,8 @@ void print_json(const std::vector<FrameReport>& reports) {
                       {"packets", frame.network.packets},
                       {"dropped_packets", frame.network.dropped_packets},
                       {"broken_links", frame.troubles.broken_links},
-                      {"late_messages", frame.troubles.late_messages}});
+                      {"late_messages", frame.troubles.late_messages},
+                      {"quarantines", frame.quarantines}});
   }
   fmt::print("{}\n", frames.dump(2));
 }

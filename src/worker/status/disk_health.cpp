@@ -10,9 +10,9 @@ namespace {
 constexpr uint64_t kLeastFreeBytes = 8 * kMegabyte;
 constexpr Duration kWriteFailureMemory = 8s;
 constexpr Duration kWaitMemory = 5s;
-constexpr Duration kSamplePeriod = 250ms;
 constexpr Duration kProbePeriod = 4s;
 constexpr size_t kProbeBytes = 4 * kKilobyte;
+constexpr size_t kMostTrialWrites = 16;  // At once.
 
 struct Measurement {
   Disk::Space space;
@@ -46,12 +46,12 @@ DiskHealth::DiskHealth(const WorkerContext& context, Disk& disk, TileStore& tile
       measured_at_(context.runtime.now()),
       stored_when_measured_(context.blobs.bytes() + tiles.bytes()),
       next_probe_(context.runtime.now() + kProbePeriod),
-      waits_(kWaitMemory / kSamplePeriod) {
+      waits_(kWaitMemory / kWaitSamplePeriod) {
   lifetime_.every(context.runtime, 1s, [this] {
     spread_distrust();
     measure();
   });
-  lifetime_.every(context.runtime, kSamplePeriod, [this] { sample_wait(); });
+  lifetime_.every(context.runtime, kWaitSamplePeriod, [this] { sample_wait(); });
 }
 
 void DiskHealth::describe(pb::Heartbeat& heartbeat) {
@@ -78,14 +78,35 @@ void DiskHealth::describe(pb::Heartbeat& heartbeat) {
   heartbeat.set_has_unreadable_tiles(tiles_.has_unreadable_files());
   heartbeat.set_disk_wait_ms(static_cast<uint32_t>(waits_.back() / 1ms));
   heartbeat.set_recent_disk_wait_ms(static_cast<uint32_t>(recent_wait() / 1ms));
+  heartbeat.set_disk_bytes(disk_.moved_bytes());
   heartbeat.set_disk_rests(context_.runtime.now() < rests_until_ &&
                            recent_wait() < kLeastDiskTimeout / 2);
+}
+
+void DiskHealth::serve(const pb::Ping& ping, const Endpoint::Respond& respond) {
+  if (trial_writes_.size() == kMostTrialWrites)
+    return respond(error_response("its disk has yet to answer the earlier trials"));
+  size_t number = 0;
+  while (!trial_writes_.insert(number).second) ++number;
+  context_.runtime.try_in(
+      Runtime::Pool::kDisk,
+      [this, number, content = ping.padding().substr(0, kPaddingBytes)] {
+        const std::string name = fmt::format("trial/{}", number);
+        disk_.write_at(name + ".draft", 0, bytes_of(content));
+        disk_.commit(name + ".draft", name);
+        disk_.remove(name);
+      },
+      [this, number, respond](const std::string& error) {
+        trial_writes_.erase(number);
+        respond(error_response(error));
+      });
 }
 
 // The wait may grow by only two sample periods from one sample to the next. So if the whole process
 // is paused in the middle of a call, the pause is not blamed on the disk.
 void DiskHealth::sample_wait() {
-  const Duration wait = std::min<Duration>(disk_.longest_wait(), waits_.back() + 2 * kSamplePeriod);
+  const Duration wait =
+      std::min<Duration>(disk_.longest_wait(), waits_.back() + 2 * kWaitSamplePeriod);
   const bool was_stalled = recent_wait() >= kLeastDiskTimeout;
   const Instant now = context_.runtime.now();
   // After a pause, all the samples are too old to count as recent.

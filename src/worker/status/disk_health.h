@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "store/tile_store.h"
 #include "worker/common/context.h"
@@ -20,6 +21,8 @@ class DiskHealth {
   DiskHealth(const WorkerContext& context, Disk& disk, TileStore& tiles);
 
   void describe(pb::Heartbeat& heartbeat);
+  // One write of the leader's trial of this disk.
+  void serve(const pb::Ping& ping, const Endpoint::Respond& respond);
 
  private:
   struct Use {
@@ -54,6 +57,7 @@ class DiskHealth {
   Instant rests_until_;
   std::deque<Duration> waits_;  // The last few seconds' samples, the newest last.
   Instant sampled_at_;
+  std::set<size_t> trial_writes_;  // The numbers of the files of those that are under way.
   Lifetime lifetime_;
 };
 

@@ -132,6 +132,18 @@ TEST_F(FarmChecks, HungAndVerySlowDisksAreNamed) {
   expect(Verdict::kWarning, "very slow to answer: w2.");
 }
 
+TEST_F(FarmChecks, AMachineInQuarantineIsNamedOnceWithItsFault) {
+  for (const int index : {2, 4}) {
+    pb::WorkerInfo& worker = *farm().mutable_workers(index);
+    worker.set_up(false);
+    worker.set_quarantine(pb::WorkerInfo::SLOW_DISK);
+    worker.set_trouble("the disk of its machine oak is slow");
+  }
+  expect(Verdict::kWarning, "in quarantine: w2, w4 (the disk of its machine oak is slow).");
+  expect(Verdict::kWarning, "Check that disk");
+  EXPECT_THAT(check_farm(visits_).text(), ::testing::Not(HasSubstr("cut off")));
+}
+
 TEST_F(FarmChecks, SlowAndFullWorkersAreNamedUpToAFew) {
   for (int i = 0; i < 10; ++i) farm().mutable_workers(i)->set_slow(true);
   farm().mutable_workers(10)->set_cannot_write(true);

@@ -303,7 +303,7 @@ TEST(Membership, TheOnlyWorkerOfADomainStaysInQuarantineIfItReachesNobody) {
         membership.heartbeat(peer).clear_unreachable();
         if (peer == 0 && reaches_the_first) continue;
         if (farm.is_up(2)) membership.heartbeat(peer).add_unreachable(2);
-        if (farm.is_up(peer) && (farm.is_up(2) || std::ranges::count(farm[2].accusers, peer) > 0))
+        if (farm.is_up(peer) && (farm.is_up(2) || farm[2].quarantine->accusers.contains(peer)))
           membership.heartbeat(2).add_unreachable(peer);
       }
       const std::vector<WorkerNumber> before = farm.up();

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "protocol/wire/endpoint.h"
+
+namespace ferry {
+
+// What the workers of a machine share, and every frame needs.
+enum class Device : uint8_t { kLink, kDisk };
+
+// Has these workers, which share the device, echo or sync some megabytes between them. `done` is
+// told the bytes a second, after 0.7 s at most. A trial begins with one small call, and adds one
+// for each answer, so it never fills a slow device for long.
+void run_trial(Endpoint& endpoint, Device device, std::vector<Address> workers,
+               std::function<void(double bytes_a_second)> done);
+
+// No trial shows less. So a device that answered nothing is slow only beside one that did well.
+double least_trial_result();
+
+}  // namespace ferry
