@@ -287,19 +287,20 @@ void Dialler::count_late_messages() {
   }
 }
 
-std::vector<CongestedLink> Dialler::sample_congestion() {
+std::vector<LinkSample> Dialler::sample_links() {
   const Instant now = runtime_.now();
-  std::vector<CongestedLink> congested;
+  std::vector<LinkSample> samples;
   for (auto& [to, link] : links_) {
     const uint64_t before = link.sampled;
     if (before != link.written) link.sampled = std::max(before, acknowledged_by_now(link));
     link.waiting.note_acknowledged(link.sampled);
     const Duration wait = now - link.waiting.oldest().value_or(now);
-    if (wait >= CongestedLink::kLeastWait && (link.state == Link::State::kDialling ||
-                                              has_packets_in_flight(link.socket.native_handle())))
-      congested.push_back({to, wait, link.sampled - before});
+    const bool waits = wait >= LinkSample::kLeastWait &&
+        (link.state == Link::State::kDialling || has_packets_in_flight(link.socket.native_handle()));
+    if (waits || link.sampled > before)
+      samples.push_back({to, waits ? wait : Duration{}, link.sampled - before});
   }
-  return congested;
+  return samples;
 }
 
 // This finds a peer that is gone, and one that has stopped reading. TCP_USER_TIMEOUT cannot serve:

@@ -33,7 +33,7 @@ class Dialler {
   size_t backlog() const { return backlog_; }
   size_t backlog(const Address& to) const;
   const LinkTroubles& troubles() const { return troubles_; }
-  std::vector<CongestedLink> sample_congestion();
+  std::vector<LinkSample> sample_links();
 
  private:
   struct Link {
@@ -53,7 +53,7 @@ class Dialler {
     size_t backlog = 0;
     uint64_t written = 0;       // All the bytes that the socket has taken.
     uint64_t acknowledged = 0;  // Those that the peer had at the last sweep.
-    uint64_t sampled = 0;       // And at the last `sample_congestion`.
+    uint64_t sampled = 0;       // And at the last `sample_links`.
     uint32_t stalled_sweeps = 0;
     uint32_t idle_sweeps = 0;
     Lifetime lifetime;

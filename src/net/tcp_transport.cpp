@@ -58,8 +58,8 @@ size_t TcpTransport::backlog(const Address& to) const { return dialler_->backlog
 
 LinkTroubles TcpTransport::troubles() const { return dialler_->troubles(); }
 
-std::vector<CongestedLink> TcpTransport::sample_congestion() {
-  return dialler_->sample_congestion();
+std::vector<LinkSample> TcpTransport::sample_links() {
+  return dialler_->sample_links();
 }
 
 }  // namespace ferry

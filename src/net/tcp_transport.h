@@ -47,7 +47,7 @@ class TcpTransport final : public Transport {
   size_t backlog() const override;
   size_t backlog(const Address& to) const override;
   LinkTroubles troubles() const override;
-  std::vector<CongestedLink> sample_congestion() override;
+  std::vector<LinkSample> sample_links() override;
 
  private:
   const LinkSizes sizes_;

@@ -21,15 +21,15 @@ struct LinkTroubles {
   uint64_t late_messages = 0;  // They had not reached their peer's machine after `kLate`.
 };
 
-// A link on which the network keeps a message waiting. A peer that is too busy to read does not
-// count.
-struct CongestedLink {
+// How an outgoing link that is in use is doing.
+struct LinkSample {
   static constexpr std::chrono::milliseconds kLeastWait{50};
 
   Address to;
-  std::chrono::microseconds
-      wait{};          // Of the oldest message that has not reached the peer's machine.
-  uint64_t bytes = 0;  // What has reached it since the last sample.
+  // How long the network has kept the oldest message from the peer's machine. It is zero if that is
+  // under kLeastWait, or if the peer is only too busy to read.
+  std::chrono::microseconds wait{};
+  uint64_t bytes = 0;  // What has reached the peer since the last sample.
 };
 
 // Whole messages between nodes, used on the loop. A message arrives at most once, and may be lost,
@@ -71,7 +71,7 @@ class Transport {
   virtual size_t backlog(const Address& to) const = 0;
 
   virtual LinkTroubles troubles() const = 0;
-  virtual std::vector<CongestedLink> sample_congestion() = 0;
+  virtual std::vector<LinkSample> sample_links() = 0;
 };
 
 }  // namespace ferry

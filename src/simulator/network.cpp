@@ -40,10 +40,10 @@ class SimulatedTransport::Link : public std::enable_shared_from_this<Link> {
   size_t backlog() const { return bytes_ - min<size_t>(bytes_, network_.socket_bytes); }
   bool leads_to(uint64_t life) const { return receiver_life_ == life; }
 
-  CongestedLink sample() {
-    const bool waits = !messages_.empty() && unread_ <= network_.socket_bytes;
-    return {to_, waits ? timeline_.now() - messages_.front().sent : Duration{},
-            std::exchange(unsampled_, 0)};
+  LinkSample sample() {
+    const Duration wait = messages_.empty() ? Duration{} : timeline_.now() - messages_.front().sent;
+    const bool waits = wait >= LinkSample::kLeastWait && unread_ <= network_.socket_bytes;
+    return {to_, waits ? wait : Duration{}, std::exchange(unsampled_, 0)};
   }
 
   void add(Bytes message) {
@@ -253,13 +253,13 @@ size_t SimulatedTransport::backlog(const Address& to) const {
   return link == links_.end() ? 0 : link->second->backlog();
 }
 
-std::vector<CongestedLink> SimulatedTransport::sample_congestion() {
-  std::vector<CongestedLink> congested;
+std::vector<LinkSample> SimulatedTransport::sample_links() {
+  std::vector<LinkSample> samples;
   for (const auto& entry : links_) {
-    CongestedLink link = entry.second->sample();
-    if (link.wait >= CongestedLink::kLeastWait) congested.push_back(std::move(link));
+    LinkSample link = entry.second->sample();
+    if (link.wait > Duration{} || link.bytes > 0) samples.push_back(std::move(link));
   }
-  return congested;
+  return samples;
 }
 
 void SimulatedTransport::fail(const Address& to) {

@@ -81,7 +81,7 @@ class SimulatedTransport final : public Transport {
   size_t backlog() const override { return backlog_; }
   size_t backlog(const Address& to) const override;
   LinkTroubles troubles() const override { return troubles_; }
-  std::vector<CongestedLink> sample_congestion() override;
+  std::vector<LinkSample> sample_links() override;
 
  private:
   class Link;

@@ -177,7 +177,7 @@ TEST_F(TcpTransportTest, ALinkWhosePeerDoesNotReadIsNotCongested) {
   Node paused(runtime);
   for (int i = 0; i < 3; ++i) sender.transport.send(paused.address(), Bytes(kMegabyte));
   ASSERT_TRUE(run_until(runtime, [&] { return sender.transport.troubles().late_messages > 0; }));
-  EXPECT_TRUE(run_until(runtime, [&] { return sender.transport.sample_congestion().empty(); }));
+  EXPECT_TRUE(run_until(runtime, [&] { return sender.transport.sample_links().empty(); }));
   EXPECT_EQ(sender.transport.troubles().broken_links, 0);
 }
 

@@ -10,6 +10,11 @@ namespace {
 constexpr size_t kMostAccusers = 8;
 constexpr size_t kFarEndsNamed = 4;
 
+// One that lags may be up too, if the farm cannot spare it.
+bool must_be_reached(const Member& member) {
+  return member.is_up() && !member.has(pb::WorkerInfo::CUT);
+}
+
 }  // namespace
 
 void CutFinder::hear(Member& member, const pb::Heartbeat& heartbeat) {
@@ -41,7 +46,7 @@ CutFinder::Workers CutFinder::unreached_by(const Member& member) const {
   for (const auto& [accuser, is_reached] : member.quarantine->accusers) {
     if (!is_reached) peers.insert(accuser);
   }
-  std::erase_if(peers, [&](WorkerNumber peer) { return !members_[peer].is_in_service(); });
+  std::erase_if(peers, [&](WorkerNumber peer) { return !must_be_reached(members_[peer]); });
   return peers;
 }
 
@@ -67,7 +72,7 @@ CutFinder::Links CutFinder::review_quarantines() {
 // only lags may seem broken too, so that question is settled first.
 CutFinder::Links CutFinder::find_broken_links(Duration patience) const {
   const auto counts = [&](const Member& member) {
-    return member.is_in_service() && is_heard(member) && !lags_.is_trying_the_link_of(member);
+    return must_be_reached(member) && is_heard(member) && !lags_.is_trying_the_link_of(member);
   };
   Links broken;
   bool has_lasted = false;
@@ -92,7 +97,7 @@ CutFinder::Suspect CutFinder::suspect_around(WorkerNumber worker, const Links& b
   });
   Suspect suspect{.workers = {worker}};
   for (const Member& member : members_) {
-    if (!is_alone && member.is_in_service() && is_a_housemate(member.number()))
+    if (!is_alone && must_be_reached(member) && is_a_housemate(member.number()))
       suspect.workers.insert(member.number());
   }
   const auto add_accusers = [&](const Links& links) {
@@ -116,7 +121,7 @@ size_t CutFinder::count_domains(const Workers& without, const Workers& with) con
   std::set<std::string_view> domains;
   bool has_a_writer = false;
   for (const Member& member : members_) {
-    const bool is_in = member.is_up() && !member.has(pb::WorkerInfo::CUT)
+    const bool is_in = must_be_reached(member)
                            ? !without.contains(member.number())
                            : with.contains(member.number()) && !member.disk_hangs;
     if (!is_in || member.cannot_write) continue;
@@ -168,8 +173,8 @@ void CutFinder::review(Duration allowance) {
   const auto fitness = [&](const Suspect& suspect) {
     const bool is_only_accused = std::ranges::all_of(
         suspect.workers, [&](WorkerNumber one) { return members_[one].unreachable.empty(); });
-    return std::tuple(count_domains(suspect.workers), suspect.live_cuts,
-                      -std::ssize(suspect.workers), is_only_accused);
+    return std::tuple(count_domains(suspect.workers), members_[*suspect.workers.begin()].lags(),
+                      suspect.live_cuts, -std::ssize(suspect.workers), is_only_accused);
   };
   quarantine(*std::ranges::max_element(suspects, {}, fitness), broken);
 }

@@ -6,12 +6,8 @@ namespace ferry {
 namespace {
 
 constexpr double kLoadMemory = 1;  // In seconds, as are the waits.
-// A suspect's wait is at least the first of these, and the second times the median worker's. Each
-// link has two ends, so the waits of a slow one are the others' too.
 constexpr double kLeastSuspectWait = 0.15;
-constexpr double kTimesTheUsualWait = 1.5;
-constexpr double kMostSlowness = 3;
-constexpr double kSlownessToReturn = 2;
+constexpr double kGainToReturn = 1.4;
 constexpr double kSinkingOfTheMark = 0.995;  // With each trial, which halves it in ten minutes.
 constexpr uint32_t kRounds = 3;
 constexpr int kMostCasesAtOnce = 8;
@@ -21,20 +17,29 @@ Quarantine::Cause cause_of(Device device) {
   return device == Device::kLink ? pb::WorkerInfo::SLOW_LINK : pb::WorkerInfo::SLOW_DISK;
 }
 
+// How many times the median worker's wait is suspect. A connection has two ends, so on a small farm
+// the waits of a slow link are much of the others' too.
+double suspect_ratio(Device device) { return device == Device::kLink ? 1.5 : 4; }
+
+// How many times as fast another must be. A link's trial shares the leader's own link, and shows
+// little of what a sound link could carry.
+double most_slowness(Device device) { return device == Device::kLink ? 2 : 3; }
+
+double take_growth(uint64_t& total, uint64_t next) {
+  return static_cast<double>(next - min(next, std::exchange(total, next)));
+}
+
 }  // namespace
 
 void LagFinder::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat) {
   loads_.resize(members_.size());
   Load& own = loads_[worker];
   own.last_disk_wait = seconds(1ms * heartbeat.disk_wait_ms());
-  const uint64_t before = min(own.disk_bytes.value_or(UINT64_MAX), heartbeat.disk_bytes());
-  own.disk_moved += static_cast<double>(heartbeat.disk_bytes() - before) / kLoadMemory;
-  own.disk_bytes = heartbeat.disk_bytes();
+  own.disk_moved += take_growth(own.disk_bytes, heartbeat.disk_bytes()) / kLoadMemory;
+  own.sent += take_growth(own.network_bytes, heartbeat.network_bytes()) / kLoadMemory;
   for (const pb::Congestion& link : heartbeat.congestion()) {
     if (link.peer() >= members_.size()) continue;
-    const double rate = static_cast<double>(link.bytes()) / kLoadMemory;
-    own.sent += rate;
-    loads_[link.peer()].received += rate;
+    loads_[link.peer()].received += static_cast<double>(link.bytes()) / kLoadMemory;
     // Nobody answers for the waits of a peer that has been found at fault.
     if (!members_[worker].is_in_service() || !members_[link.peer()].is_in_service()) continue;
     const double wait = seconds(1ms * link.wait_ms()) * seconds(kWaitSamplePeriod) / kLoadMemory;
@@ -64,8 +69,9 @@ LagFinder::Key LagFinder::key_of(Device device, const Member& member) {
 }
 
 // A trial of a worker that is frozen, or whose disk refuses writes, would say nothing of its speed.
-bool LagFinder::can_be_tried(const Member& member) const {
-  return (member.is_up() || member.standing == Standing::kQuarantined) && !member.cannot_write &&
+bool LagFinder::can_be_tried(Device device, const Member& member) const {
+  return (member.is_up() || member.standing == Standing::kQuarantined) &&
+         !(device == Device::kDisk && member.cannot_write) &&
          runtime_.now() - member.last_heard < kLeastSilence / 2;
 }
 
@@ -101,10 +107,14 @@ bool LagFinder::is_trying_the_link_of(const Member& member) const {
   return found != cases_.end() && (found->second.is_under_way || found->second.rounds > 0);
 }
 
-void LagFinder::review() {
+void LagFinder::review(bool is_overloaded) {
   age_loads();
+  // A full disk passes no trial, and is given no tiles anyway.
+  for (Member& member : members_) {
+    if (member.has(pb::WorkerInfo::SLOW_DISK) && member.cannot_write) member.quarantine.reset();
+  }
   for (const Device device : {Device::kLink, Device::kDisk}) {
-    look_for_suspects(device);
+    if (!is_overloaded) look_for_suspects(device);
     for (const Member& member : members_) {
       if (member.has(cause_of(device))) try_again(key_of(device, member));
     }
@@ -124,7 +134,7 @@ void LagFinder::look_for_suspects(Device device) {
   size_t running = 0;
   size_t lagging = 0;
   for (const Member& member : members_) {
-    if (!can_be_tried(member)) continue;
+    if (!can_be_tried(device, member)) continue;
     ++running;
     if (member.lags()) ++lagging;
     if (!member.quarantine) devices[key_of(device, member)].push_back(member.number());
@@ -137,7 +147,7 @@ void LagFinder::look_for_suspects(Device device) {
   if (ranking.empty()) return;
   std::ranges::sort(ranking);
   const double usual = ranking[(ranking.size() - 1) / 2].first;
-  const double limit = max(kLeastSuspectWait, kTimesTheUsualWait * usual);
+  const double limit = max(kLeastSuspectWait, suspect_ratio(device) * usual);
   const auto first_suspect = std::ranges::lower_bound(ranking, std::pair(limit, WorkerNumber{0}));
   const auto sound = static_cast<size_t>(first_suspect - ranking.begin());
   auto under_way = std::ranges::count_if(cases_, [](auto& one) { return one.second.is_under_way; });
@@ -182,7 +192,7 @@ void LagFinder::judge(const Key& key, double own, double of_another) {
   const Instant now = runtime_.now();
   Case& found = cases_.at(key);
   found.is_under_way = false;
-  if (kMostSlowness * own >= of_another) {
+  if (most_slowness(key.first) * own >= of_another || of_another < least_telling_result()) {
     found = {.next_round = now + (found.rounds == 0 ? kQuarantineTime : kReportDelay)};
     return;
   }
@@ -201,7 +211,7 @@ void LagFinder::judge(const Key& key, double own, double of_another) {
                     key.first == Device::kLink ? "link" : "disk", member.machine, rate(own),
                     rate(found.least_of_the_others)),
         now);
-    member.quarantine->pass_mark = found.least_of_the_others / kSlownessToReturn;
+    member.quarantine->pass_mark = kGainToReturn * found.least_of_the_others / most_slowness(key.first);
     runtime_.warn("worker {} is put in quarantine: {}", LogField("worker", member.record.name()),
                   member.quarantine->why);
   }
@@ -215,7 +225,7 @@ void LagFinder::try_again(const Key& key) {
   Workers workers = workers_of(key);
   std::erase_if(workers, [&](WorkerNumber worker) {
     const Member& member = members_[worker];
-    return !member.has(cause) || !can_be_tried(member) ||
+    return !member.has(cause) || !can_be_tried(key.first, member) ||
            endpoint_.transport().backlog(member.record.address()) > 0;
   });
   if (workers.empty()) {
@@ -232,7 +242,7 @@ void LagFinder::try_again(const Key& key) {
       if (!member.has(cause)) continue;
       double& mark = member.quarantine->pass_mark;
       if (result < mark) {
-        mark = max(kSinkingOfTheMark * mark, kMostSlowness * least_trial_result());
+        mark *= kSinkingOfTheMark;
         found = {.next_round = runtime_.now() + kQuarantineTime};
       } else if (found.rounds == kRounds) {
         member.quarantine.reset();

@@ -10,11 +10,11 @@ namespace ferry {
 //
 // Waits only raise a suspicion, since a sound device that has more than its share of the work keeps
 // calls waiting too. The verdict is on capacity: what the suspect carries, and what it gives a
-// trial besides, must be under a third of what another gives the same trial, three times in a row.
+// trial besides, must be under half of what another link gives the same trial, or a third for a disk, three times in a row.
 // So a farm that is busy or slow all over loses nobody. Nor does one whose workers all share one
 // host and one disk, which have nothing to be compared with. A calm farm has no trials.
 //
-// The workers come back once their device does half as well as those others did. That mark sinks
+// The workers come back once their device does clearly better than that. That mark sinks
 // slowly, so that none is out for good because the farm was once faster.
 class LagFinder {
  public:
@@ -23,20 +23,22 @@ class LagFinder {
 
   void hear(WorkerNumber worker, const pb::Heartbeat& heartbeat);
   void forget(WorkerNumber worker);
-  void review();
+  // While the workers are short of CPU time, trials would only measure that.
+  void review(bool is_overloaded);
   bool is_trying_the_link_of(const Member& member) const;
 
  private:
-  // All are averages over the last second or two. A link's are those of its congested connections.
+  // The first five are averages over the last second or two, and the rates are in bytes a second.
   struct Load {
     double link_wait = 0;  // In seconds, summed over the connections to it and from it.
-    double sent = 0;       // This and the other rates are in bytes a second.
-    double received = 0;
+    double sent = 0;
+    double received = 0;  // Only congested connections count, as all do on a full link.
     double disk_wait = 0;
     double disk_moved = 0;
 
-    double last_disk_wait = 0;  // These two are as of its last heartbeat.
-    std::optional<uint64_t> disk_bytes;
+    double last_disk_wait = 0;  // These are as of its last heartbeat.
+    uint64_t disk_bytes = UINT64_MAX;
+    uint64_t network_bytes = UINT64_MAX;
   };
   using Key = std::pair<Device, std::string>;  // The name is a machine's, or a volume's number.
   using Workers = std::vector<WorkerNumber>;
@@ -49,7 +51,7 @@ class LagFinder {
   };
 
   static Key key_of(Device device, const Member& member);
-  bool can_be_tried(const Member& member) const;
+  bool can_be_tried(Device device, const Member& member) const;
   Workers workers_of(const Key& key) const;
   double wait_of(Device device, const Workers& workers) const;
   double carried_by(Device device, const Workers& workers) const;

@@ -154,7 +154,7 @@ void Membership::review() {
   const bool is_upkeep_due = last_review_ >= next_upkeep_;
   if (is_upkeep_due) {
     next_upkeep_ = last_review_ + kUpkeepPeriod / kLeaderTick * leader_tick(up_.size());
-    lags_.review();
+    lags_.review(detector_.allowance() > Duration{});
     review_speeds();
     review_chores();
   }

@@ -55,6 +55,6 @@ void run_trial(Endpoint& endpoint, Device device, std::vector<Address> workers,
   endpoint.runtime().after(kTrialTime, [trial] { trial->finish(); });
 }
 
-double least_trial_result() { return bytes_a_second(0, kTrialTime); }
+double least_telling_result() { return bytes_a_second(kTrialCallsAtOnce, kTrialTime); }
 
 }  // namespace ferry

@@ -13,7 +13,7 @@ enum class Device : uint8_t { kLink, kDisk };
 void run_trial(Endpoint& endpoint, Device device, std::vector<Address> workers,
                std::function<void(double bytes_a_second)> done);
 
-// No trial shows less. So a device that answered nothing is slow only beside one that did well.
-double least_trial_result();
+// A trial that shows less had so few answers that luck may have decided it.
+double least_telling_result();
 
 }  // namespace ferry

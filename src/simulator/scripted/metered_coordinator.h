@@ -52,7 +52,7 @@ class MeteredCoordinator final : private Runtime, private Transport, private Met
   size_t backlog() const override { return transport_.backlog(); }
   size_t backlog(const Address& to) const override { return transport_.backlog(to); }
   LinkTroubles troubles() const override { return transport_.troubles(); }
-  std::vector<CongestedLink> sample_congestion() override { return {}; }
+  std::vector<LinkSample> sample_links() override { return {}; }
 
   void transact(Transaction transaction, Done done) override;
 

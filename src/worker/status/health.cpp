@@ -45,7 +45,7 @@ bool Health::is_on_another_machine(const Address& peer) const {
 
 void Health::sample_links() {
   const ClusterView& cluster = context_.cluster;
-  for (const CongestedLink& link : context_.endpoint.transport().sample_congestion()) {
+  for (const LinkSample& link : context_.endpoint.transport().sample_links()) {
     const WorkerNumber peer = cluster.number_of(link.to);
     if (peer == kNoWorker || !is_on_another_machine(link.to)) continue;
     if (link.bytes == 0) {
@@ -53,6 +53,8 @@ void Health::sample_links() {
         suspects_.try_emplace(peer, Suspect{cluster.live_workers.at(peer)});
       continue;
     }
+    network_bytes_ += link.bytes;
+    if (link.wait == Duration{}) continue;
     pb::Congestion& sum = congestion_[peer];
     sum.set_peer(peer);
     sum.set_bytes(sum.bytes() + link.bytes);
@@ -147,6 +149,7 @@ void Health::describe(pb::Heartbeat& heartbeat) {
   heartbeat.set_busy_microseconds(meter_.busy(now).count());
   heartbeat.set_cpu_microseconds(static_cast<uint64_t>(context_.runtime.usage().cpu_seconds * 1e6));
   heartbeat.set_machine(machine_);
+  heartbeat.set_network_bytes(network_bytes_);
   for (const auto& [number, suspect] : suspects_) {
     if (suspect.failed_probes >= kMostFailedProbes ||
         now - suspect.pinged_since.value_or(now) > context_.cluster.stretched(kPingPatience))

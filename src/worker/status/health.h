@@ -44,6 +44,7 @@ class Health {
   std::map<WorkerNumber, Suspect> suspects_;
   std::map<WorkerNumber, Instant> reached_;            // When each suspect last answered.
   std::map<WorkerNumber, pb::Congestion> congestion_;  // Since the last heartbeat.
+  uint64_t network_bytes_ = 0;
   pb::ProcessMetrics metrics_;
   Instant measured_at_;
   Lifetime lifetime_;
