@@ -90,6 +90,7 @@ the commits that it cites.
 | [film-and-counts](film-and-counts.md) † | How does each sample count exactly once? | Two workers keep each tile's exact sums, and etcd has only its count. | 530 MB of sums for a 4K frame stay out of etcd |
 | [folders-and-buckets](folders-and-buckets.md) | How does a node talk to a store that may hang? | By blocking calls on threads that nobody joins, with libcurl for S3. | A call ends after 20 s with no progress |
 | [giving-way](giving-way.md) | When is a leader or a worker with one lasting fault passed over? | Once another has shown that it would do better. | - |
+| [half-alive-machines](half-alive-machines.md) | What if a machine is cut from another, or its link or disk is slow? | Its workers go into quarantine together, and waits are confirmed by a trial beside another machine. | On one host, frames beside each fault take 0.7 to 1.1 times their calm time, where they took 4 to 15 times |
 | [holding-a-stopped-job](holding-a-stopped-job.md) | What becomes of a job's rays when it stops? | Workers keep the job loaded, and give it no turns, until other work needs its memory. | A pause of two minutes retries and discards no path |
 | [hung-disks](hung-disks.md) | What if a worker's disk hangs? | Workers time their disk calls, and the leader holds an outlier down. | A frame goes on after 11 s, where it had stalled until the disk came back |
 | [invariants-of-the-leader](invariants-of-the-leader.md) | How are the leader's sums and indexes checked? | One walk over all its state, which the simulator makes between callbacks. | 3 of 4 planted bugs were missed without it |

@@ -587,6 +587,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A busy worker accepted connections more slowly than they came, and was put in quarantine](busy-worker-accepts-too-slowly.md)
 - [Cancelled tries shut a farm with a store for good](cancelled-tries-shut-the-farm.md)
 - [One crash stranded an accepted frame if another disk was small](crash-strands-a-job-beside-a-small-disk.md)
+- [The workers of two machines that could not reach each other took turns in quarantine, and jobs paused](cut-machines-take-turns-for-ever.md)
 - [A worker that reached nobody changed places with its peers for ever, and no job ended](cut-off-worker-changes-places-for-ever.md)
 - [A job whose damaged counts passed its order was traced for ever](damaged-counts-pass-the-order.md)
 - [With a dead name server, an election took a minute, or never ended](dead-name-server-stalls-elections.md)
@@ -813,6 +814,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Long paths were taken for lost, and then slowed the recovery from a real loss](long-paths-are-taken-for-lost.md)
 - [After a restart, `status` called sound regions lost](lost-after-restart.md)
 - [One lost answer held a command for 40 s, whatever its patience](lost-answer-outlasts-patience.md)
+- [A region whose holders were down was given to workers that had only part of it](lost-region-forgets-its-holders.md)
 - [A scene that had lost regions could not be baked again on disks that had room for it](lost-scene-needs-its-room-twice.md)
 - [Many threads took `ferry render` past a small `--memory`](many-threads-pass-memory.md)
 - [A reference to a MaterialX file by a variable expression was an error](materialx-by-an-expression.md)
@@ -894,6 +896,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A farm that was short of room forgot shares and priorities](shrunken-farm-forgets-shares.md)
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
 - [Scenes' skies filled a small disk](skies-fill-a-small-disk.md)
+- [One machine's slow disk held up every frame](slow-disk-holds-up-every-frame.md)
+- [One machine's slow link held up every frame](slow-link-holds-up-every-frame.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
 - [A slow store let a replaced farm take an order](slow-store-lets-a-replaced-farm-take-an-order.md)
 - [One small disk made a full farm refuse a push for good](small-disk-makes-a-full-farm-exit-2.md)

@@ -8,6 +8,8 @@
 
 **Cause.** `Speeds` measures threads, and this worker's are fast whenever they have work. Its heartbeats and pings are small enough to pass.
 
+**Since then** [a rule that compares machines](slow-link-holds-up-every-frame.md) has replaced this fix.
+
 **Fix.** While messages are late, gateways test the links (`LinkGauge`). A worker that crawls is treated as if it were being drained. With that link on a real farm, one frame took 17 s and the next five 1.1 to 1.4 s, as they had before the fault.
 
 **Test.** `simulator.LastingFault.AWorkerWhoseLinkCrawlsIsLeftOutUntilItIsMended`, and `NobodyCrawlsOnANetworkThatIsSlowForAll`.

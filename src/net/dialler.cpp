@@ -295,8 +295,9 @@ std::vector<LinkSample> Dialler::sample_links() {
     if (before != link.written) link.sampled = std::max(before, acknowledged_by_now(link));
     link.waiting.note_acknowledged(link.sampled);
     const Duration wait = now - link.waiting.oldest().value_or(now);
-    const bool waits = wait >= LinkSample::kLeastWait &&
-        (link.state == Link::State::kDialling || has_packets_in_flight(link.socket.native_handle()));
+    const bool waits =
+        wait >= LinkSample::kLeastWait && (link.state == Link::State::kDialling ||
+                                           has_packets_in_flight(link.socket.native_handle()));
     if (waits || link.sampled > before)
       samples.push_back({to, waits ? wait : Duration{}, link.sampled - before});
   }

@@ -58,8 +58,6 @@ size_t TcpTransport::backlog(const Address& to) const { return dialler_->backlog
 
 LinkTroubles TcpTransport::troubles() const { return dialler_->troubles(); }
 
-std::vector<LinkSample> TcpTransport::sample_links() {
-  return dialler_->sample_links();
-}
+std::vector<LinkSample> TcpTransport::sample_links() { return dialler_->sample_links(); }
 
 }  // namespace ferry

@@ -138,14 +138,21 @@ bool CutFinder::change_places(const Links& kept_out) {
   if (kept_out.empty()) return false;
   const size_t domains = count_domains({});
   if (domains == 2) return false;
-  for (auto [worker, others] : kept_out) {
-    const Suspect suspect{.workers = {worker}, .accusers = others};
-    // Workers that have just gone out have yet to find out whom else they cannot reach.
-    std::erase_if(others, [&](WorkerNumber other) {
-      const Member& member = members_[other];
-      return unreached_by(member).size() > 1 ||
-             runtime_.now() - member.quarantine->since < kQuarantineTime;
-    });
+  for (const auto& [worker, all] : kept_out) {
+    const Suspect suspect{.workers = {worker}, .accusers = all};
+    // One that has just gone out has yet to find out whom else it cannot reach. And of workers that
+    // have lately failed to reach each other, only one would stay.
+    Workers others;
+    for (const WorkerNumber one : all) {
+      const Quarantine& verdict = *members_[one].quarantine;
+      const Duration age = runtime_.now() - verdict.since;
+      const auto is_among_them = [&](const auto& entry) {
+        return !entry.second && all.contains(entry.first);
+      };
+      if (age >= kQuarantineTime && unreached_by(members_[one]).size() == 1 &&
+          (age >= kRecoveryTime || std::ranges::none_of(verdict.accusers, is_among_them)))
+        others.insert(one);
+    }
     if (count_domains(suspect.workers, others) <= domains) continue;
     quarantine(suspect, {});
     for (const WorkerNumber other : others) members_[other].quarantine.reset();

@@ -104,7 +104,8 @@ double LagFinder::carried_by(Device device, const Workers& workers) const {
 
 bool LagFinder::is_trying_the_link_of(const Member& member) const {
   const auto found = cases_.find(key_of(Device::kLink, member));
-  return found != cases_.end() && (found->second.is_under_way || found->second.rounds > 0);
+  return !member.lags() && found != cases_.end() &&
+         (found->second.is_under_way || found->second.rounds > 0);
 }
 
 void LagFinder::review(bool is_overloaded) {
@@ -211,7 +212,8 @@ void LagFinder::judge(const Key& key, double own, double of_another) {
                     key.first == Device::kLink ? "link" : "disk", member.machine, rate(own),
                     rate(found.least_of_the_others)),
         now);
-    member.quarantine->pass_mark = kGainToReturn * found.least_of_the_others / most_slowness(key.first);
+    member.quarantine->pass_mark =
+        kGainToReturn * found.least_of_the_others / most_slowness(key.first);
     runtime_.warn("worker {} is put in quarantine: {}", LogField("worker", member.record.name()),
                   member.quarantine->why);
   }
@@ -229,7 +231,7 @@ void LagFinder::try_again(const Key& key) {
            endpoint_.transport().backlog(member.record.address()) > 0;
   });
   if (workers.empty()) {
-    cases_[key] = {.next_round = runtime_.now() + kReportDelay};
+    cases_[key].next_round = runtime_.now() + kUpkeepPeriod;
     return;
   }
   cases_[key].is_under_way = true;

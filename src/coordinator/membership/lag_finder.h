@@ -10,9 +10,10 @@ namespace ferry {
 //
 // Waits only raise a suspicion, since a sound device that has more than its share of the work keeps
 // calls waiting too. The verdict is on capacity: what the suspect carries, and what it gives a
-// trial besides, must be under half of what another link gives the same trial, or a third for a disk, three times in a row.
-// So a farm that is busy or slow all over loses nobody. Nor does one whose workers all share one
-// host and one disk, which have nothing to be compared with. A calm farm has no trials.
+// trial besides, must be under half of what another link gives the same trial, or a third for a
+// disk, three times in a row. So a farm that is busy or slow all over loses nobody. Nor does one
+// whose workers all share one host and one disk, which have nothing to be compared with. A calm
+// farm has no trials.
 //
 // The workers come back once their device does clearly better than that. That mark sinks
 // slowly, so that none is out for good because the farm was once faster.
