@@ -115,7 +115,7 @@ void LagFinder::review(bool is_overloaded) {
     if (member.has(pb::WorkerInfo::SLOW_DISK) && member.cannot_write) member.quarantine.reset();
   }
   for (const Device device : {Device::kLink, Device::kDisk}) {
-    if (!is_overloaded) look_for_suspects(device);
+    if (device == Device::kLink || !is_overloaded) look_for_suspects(device);
     for (const Member& member : members_) {
       if (member.has(cause_of(device))) try_again(key_of(device, member));
     }
@@ -159,7 +159,16 @@ void LagFinder::look_for_suspects(Device device) {
     if (3 * (lagging + workers.size()) > running) continue;
     if (const Case& found = cases_[key]; found.is_under_way || runtime_.now() < found.next_round)
       continue;
-    const Member& another = members_[ranking[runtime_.random() % sound].second];
+    // A trial of a worker on the leader's own machine uses no network, and is no measure for others.
+    Workers others;
+    for (const auto& entry : std::span(ranking).first(sound)) {
+      const std::string& machine = members_[entry.second].machine;
+      if (machine == members_[workers.front()].machine ||
+          !endpoint_.transport().address().starts_with(machine + ':'))
+        others.push_back(entry.second);
+    }
+    if (others.empty()) continue;
+    const Member& another = members_[others[runtime_.random() % others.size()]];
     try_a_suspect(key, workers, devices.at(key_of(device, another)));
     ++under_way;
   }

@@ -24,7 +24,8 @@ class LagFinder {
 
   void hear(WorkerNumber worker, const pb::Heartbeat& heartbeat);
   void forget(WorkerNumber worker);
-  // While the workers are short of CPU time, trials would only measure that.
+  // While the workers seem short of CPU time no disk is suspected, since its calls wait for that too.
+  // Links still are: a very slow one is enough to make them seem so.
   void review(bool is_overloaded);
   bool is_trying_the_link_of(const Member& member) const;
 
