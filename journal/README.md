@@ -67,7 +67,9 @@ the commits that it cites.
 | [host-scenes](host-scenes.md) | How does a frame keep the workers' replicas and hits when a light is edited in the source file? | The leader traces it on the oldest scene that differs only in its shots. | One field in a scene's record, and none in a job's |
 | [job-stages](job-stages.md) † | How does a job trace more than one film? | In stages, one at a time. A stage has its own number on the workers, and no record. | A first picture after 0.3 s in place of 9.1 s, on 48 simulated workers that start cold |
 | [light-cache-on-the-farm](light-cache-on-the-farm.md) | How do 400 workers turn their training tiles into one table, exactly and under faults? | They fold it by shards along the relay grid, in calls that are pure functions, and whatever is lost is made again. | 0.55 s from the training's last ray until all of 400 simulated workers trace the frame |
+| [one-last-writer](one-last-writer.md) | How does the later of two sequences keep a file, whatever becomes of the earlier? | Each file says who wrote it and at what rank, and a file is replaced only if it is still the one that was judged. | Beside 99,000 other files a frame takes 6 ms of the leader's time, as in an empty folder |
 | [overloaded-farm-symptoms](overloaded-farm-symptoms.md) | Why were submits slow, and a job still, after a freeze? | A submit waited for a frozen worker, and now asks another. The job was queued behind thirty others. | 4 s at worst to acknowledge |
+| [sequence-keys](sequence-keys.md) | How does the farm know that a repeated submit is the same sequence? | It keeps a digest of each frame's scene and shot, and a repeat sends every frame again. | 8 bytes of etcd for a frame |
 | [sequences](sequences.md) | How does a farm render and write thousands of frames as one order? | A record of its own keeps three ordinary jobs in the queue, and a client inside the leader's process writes each file. | Workers are busy for 97% of a sequence of 2.5 s frames, in the simulator |
 | [several-scenes](several-scenes.md) † | How do scenes share memory? | They share one pool, and take turns when they do not fit. | 2.2 GB read, against 254 GB with no turns |
 | [small-jobs-in-a-crowd](small-jobs-in-a-crowd.md) | Why did drafts still miss among thirty artists? | They waited for scenes' turns, and for finals' turns at each hop. | The worst drafts took 1.06 and 0.67 of their limit, down from 1.19 and 1.13 |
@@ -206,6 +208,7 @@ the commits that it cites.
 | [many-readers](many-readers.md) | How do many machines read one source, and a second push skip most of it? | Every step needs only a summary of each file, and the farm caches those by the file's stamp. | 16 readers push 100 GB in 125 s, of which the second copy takes 79. |
 | [material-definitions](material-definitions.md) | How do USD's surface shaders keep their definitions? | The translator does the arithmetic, and the material gains only what it could not say. | Under 1% more instructions in a render |
 | [materialx-files](materialx-files.md) | Who says what a .mtlx file means? | MaterialX's own library, through one reader of ports. | - |
+| [memos-of-what-was-read](memos-of-what-was-read.md) | How does a push equal a fresh bake, even after an edit during an earlier push? | A reading notes each answer that it used, one look at a file serves its key and its check, and doubt leaves no memo. | 10 of 10 testers' scripts hold |
 | [meshes-larger-than-memory](meshes-larger-than-memory.md) | How is one huge mesh read? | Its arrays spill to disk, and are read back in runs. | 9.7 M shuffled triangles in 28 MB |
 | [networks](networks.md) | How does a MaterialX network run at each hit? | As a straight list of steps on single numbers, for eight hits at once. | 1,240 cases agree with MaterialX's GLSL |
 | [one-way-to-lay-a-shot](one-way-to-lay-a-shot.md) | How does a shot mean the same through every door? | One class lays it over the scene, and lights have lasting ids. | - |
@@ -227,7 +230,7 @@ the commits that it cites.
 | [unread-controls](unread-controls.md) | Which of other renderers' controls are refused? | All that nothing has read, unless they are known to be harmless. | - |
 | [unread-inputs-and-schemas](unread-inputs-and-schemas.md) | How are a shader's unread inputs and a prim's unknown schemas found? | A network records what its readers ask for, and a test has a verdict on each of USD's schemas. | 1,877 of 2,357 public files render with no `--allow`, against 1,845 |
 | [up-axis](up-axis.md) | How do a shot's defaults follow a Z-up stage? | They are settled as the shot is laid, by an axis that the scene stores or implies. | - |
-| [usd-memos](usd-memos.md) | How does a push of a USD stage cost only what an edit changed? | It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. | The next frame of a stage of 1 GB is pushed in 1.6 s, and took 31 |
+| [usd-memos](usd-memos.md) † | How does a push of a USD stage cost only what an edit changed? | It replays a memo of each unchanged unit, and treats meshes as sources that are stamped by their digests. | The next frame of a stage of 1 GB is pushed in 1.6 s, and took 31 |
 | [usd](usd.md) | How is a USD stage read, if it is larger than memory? | By a Python translator on Pixar's library, one payload at a time. | 2.4 GB in 201 MB |
 | [volumes](volumes.md) † | How is a grid cut among workers without changing a bit? | A collision in a brick is an ordinary hit, and a shadow ray carries a set of threads. | A cloud in 0.17 of Cycles' time |
 
@@ -250,6 +253,7 @@ the commits that it cites.
 | [live-lighting](live-lighting.md) | How does an edit reach the screen? | As a chain of ordinary jobs from coarse to fine, each of which supersedes the last. | 0.17 to 0.19 s at p95 on a local farm |
 | [local-farm](local-farm.md) | How do many farms share one machine? | Each takes blocks of ports, and a loopback address for etcd. | 60 workers start in 4 s |
 | [metrics](metrics.md) | Where do workers' metrics come from? | They ride on heartbeats, and the leader serves them. | 27 ms to write the page for 1,000 workers |
+| [one-version](one-version.md) | How do the frames of one command, and the tasks of one farm manager's job, come to be of one version of their source? | Each reading reports all that it found, and is taken only if all that earlier readings found is still true. Tasks share that record in a file. | About 45 ms for the first frame of a large source, and 6 µs a file for each later one |
 | [passes](passes.md) | How is light divided into diffuse and specular, with no extra rays? | Each ray carries the share that the first surface gave it. | The passes add up to the beauty exactly |
 | [pipeline](pipeline.md) | How do the API's description and clients stay true? | OpenAPI is generated, and completion asks the program. | - |
 | [security](security.md) | How are links between nodes protected? | By TLS 1.3, with the farm's key as its pre-shared key. It replaced a handshake of our own. | 14 KB for each end of a link, and 0.4 ms to open it |
@@ -272,7 +276,7 @@ the commits that it cites.
 | [simulator](simulator.md) † | How are rare combinations of faults found? | The real roles run on a seeded clock, network and disk. | 10,000 seeds are 198 simulated hours |
 | [spin-models](spin-models.md) | Is every order of events safe? | Small Spin models are searched exhaustively. | 3.0 M states in the largest |
 | [streams-of-chance](streams-of-chance.md) | How can a role change without failing simulated tests by luck? | Each source of chance has a stream of its own, and scripted tests order fixed frames. | 0 of 756 reshuffled runs fail, for 4 of 530 |
-| [tests-that-depend-on-the-clock](tests-that-depend-on-the-clock.md) | Which tests can stop a landing by bad luck? | Pending. | Pending |
+| [tests-that-depend-on-the-clock](tests-that-depend-on-the-clock.md) | Which tests can stop a landing by bad luck? | Two did, and both are mended. Eleven others that were suspected did not fail. | 384 of 384 runs passed, at loads of up to 129 on 32 cores |
 | [the-pages-checked](the-pages-checked.md) | Do the faults that a review found in the two web pages still show? | No, though for three the page only says what it has not done. | 24 faults, each with a test in Chromium |
 | [weakened-checks](weakened-checks.md) | What did the tests that were weakened after a failure hide? | Each was judged again, and put back or replaced where it was weaker. | Three bugs, of which two are fixed |
 

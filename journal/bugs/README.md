@@ -9,12 +9,15 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
+- [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
+- [A dead leader's write can replace a later file in a bucket that has no conditional writes](late-write-to-a-bucket-without-conditions.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
+- [A user of an etcd member's machine can use up etcd's descriptors](local-user-reaches-etcds-own-ports.md)
 - [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
-- [A sequence that is submitted again with its request key does not send its lost image](repeated-sequence-sends-no-lost-image.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
+- [After a rewind of etcd, a wrong clock can make a forgotten change undo a later one](wrong-clock-orders-two-histories.md)
 
 ## Fixed: lost data
 
@@ -46,7 +49,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Drains trusted a store that had failed over to a replica a few seconds behind](drain-trusts-a-lagging-replica.md)
 - [Drains trusted a store that came back from an outage with older contents](drain-trusts-a-store-that-came-back-older.md)
 - [Drains and repairs relied on a store that the farm knew to be gone](drain-trusts-a-store-that-is-gone.md)
+- [An earlier sequence wrote last, if it had another number for the same file](earlier-sequence-writes-last.md)
 - [A change that comes before the workers are heard keeps a leader's wrong clock](early-change-keeps-a-wrong-clock.md)
+- [An election moved the outputs](election-moves-the-outputs.md)
 - [One etcd member on a disk of an earlier cluster overwrote the other two](etcd-disk-of-an-earlier-cluster.md)
 - [One old etcd disk and one empty one lost a job in silence](etcd-old-and-empty-disks.md)
 - [The seal took a disk that had gone back in time for a good one](etcd-seal-misses-rollbacks.md)
@@ -64,7 +69,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Losses a few seconds apart destroy a scene](last-copies-wait-for-repair.md)
 - [The last resort made three etcd clusters](last-resort-splits-etcd.md)
 - [The last workers left at once if the store was in any trouble, or they were not yet up](last-workers-give-up-on-a-troubled-store.md)
+- [The last workers left with the only copies while the store was down, and they still had notice](last-workers-leave-during-an-outage.md)
 - [A late deletion took an acknowledged backup](late-deletion-takes-a-backup.md)
+- [A cancelled sequence's or a dead leader's upload replaced a later file in a bucket](late-write-replaces-a-later-file.md)
 - [`ferry live` lost the page's changes if it could not print a warning](live-dies-with-its-terminal.md)
 - [A double click removed two snapshots](live-double-click-removes-two.md)
 - [`ferry live` dropped the page's changes at an editor's save](live-drops-page-changes.md)
@@ -101,6 +108,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A push deleted the scene's older version at once, if that had lain idle](older-version-leaves-at-once.md)
 - [One wrong clock in each rack outvoted the leader and all the other workers](one-worker-speaks-for-its-rack.md)
 - [The pages knew lights and jobs by their place in a list](pages-match-by-position.md)
+- [Two passes wrote the same files if their products spelt the frame differently](passes-overwrite-one-another.md)
+- [A paused sequence was lost when etcd went back in time](paused-sequence-is-lost-in-a-rewind.md)
+- [After a rewind of etcd, a sequence's own progress outweighed what people had done to it](progress-outweighs-a-forgotten-change.md)
 - [A queue of frames stopped the handover of last copies](queue-blocks-handover.md)
 - [On nearly full disks the sky of an accepted job was not repaired](queued-sky-is-not-repaired.md)
 - [An acknowledged refinement lost its shot](refine-loses-its-shot.md)
@@ -109,13 +119,16 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)
 - [`remove NAME --images` took the image of a file of that name](remove-takes-a-files-image.md)
 - [A farm that has been replaced acknowledges pushes and images, which the new one collects](replaced-farm-acknowledges-work.md)
+- [A replaced farm took orders again after an election](replaced-farm-forgets-that-it-was-replaced.md)
 - [A replaced farm deletes the new farm's backups](replaced-farm-removes-backups.md)
 - [An election or a restarting worker held up every handover and repair of images](reports-hold-up-handovers.md)
 - [Workers with notice did not wait for a last one that was restarted by SIGTERM](restart-by-sigterm-loses-regions.md)
 - [A restore on a mirror deleted the mirror's older backups](restore-deletes-a-mirrors-backups.md)
 - [Restoring an earlier backup spoils a later one](restore-spoils-a-later-backup.md)
+- [A restored or a replaced farm wrote its old sequences over later frames](restored-sequence-replaces-later-files.md)
 - [A shot that is submitted again fails for the images that it has just brought back](resubmitted-shot-fails.md)
 - [A repeated push or removal undid a later push](retry-undoes-later-push.md)
+- [A sequence removed an older version that somebody else had pushed](sequence-removes-anothers-scene.md)
 - [A folder that was unmounted and mounted again within one call deceived the farm](share-flaps-within-a-call.md)
 - [A shot is lost if both of its disks are, and its job waits for ever](shot-lost-with-two-disks.md)
 - [After etcd goes back in time, a clock that was ahead undoes an acknowledged push](skewed-clock-undoes-a-push-after-rollback.md)
@@ -136,8 +149,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [With `--copies 3`, jobs and counts were acknowledged on two disks](third-copy-follows-the-acknowledgement.md)
 - [In a handover to a small disk, tiles took the room of regions](tiles-take-the-room-of-regions.md)
 - [`token issue -o farm.json` replaced a local farm's record](token-issue-replaces-a-local-farms-record.md)
+- [Tasks whose output had a pattern that Ferry does not read all wrote one file](unexpanded-pattern-is-one-file.md)
 - [Workers that no coordinator could reach deposed every leader](unreachable-newcomers-depose-leaders.md)
 - [What a worker put in a former copy of the store counted as stored](worker-puts-in-a-former-copy.md)
+- [Workers with notice left with every last copy just before their replacements came](workers-miss-a-late-heir.md)
 - [On a wrong or empty etcd, removing one scene destroyed the real farm's others](wrong-etcd-deletes-shared-blobs.md)
 - [A wrong `--vouch`, or an old disk in a studio's own etcd, forgot jobs](wrong-vouch-forgets-jobs.md)
 
@@ -286,9 +301,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A point instancer with one hidden id and several instances vanished](instancer-with-too-few-ids-vanishes.md)
 - [Instances of a mesh with vertex colours all got the first one's tint](instances-share-first-tint.md)
 - [Instances that differed were given the first one's prototype](instances-share-wrong-prototype.md)
+- [A job was accepted under a sequence's request key](job-takes-a-sequences-key.md)
 - [A job is taken back without its scene, and a push does not revive it](jobs-come-back-without-their-scene.md)
 - [Karma's layers of reflection lack mirrors](karma-glossy-layer-lacks-mirrors.md)
 - [Kept hits lack their motion vectors](kept-hits-lack-motion-vectors.md)
+- [A request key was taken with other frames, and a resumed sequence mixed two versions](key-hides-a-changed-sequence.md)
 - [A request key gave the image of another scene or shot](key-of-another-frame.md)
 - [A light with keys stands still within the shutter](keyed-light-is-not-blurred.md)
 - [Every copy of a lamp had the visibility of its first instance](lamps-take-first-instances-visibility.md)
@@ -382,6 +399,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Points that only value clips give are not blurred](points-only-in-clips-are-sharp.md)
 - [A link that moved during one push spoiled all later pushes](poisoned-stamp.md)
 - [A USD mesh with a skeleton or a blend shape lost its normals](posed-meshes-lose-normals.md)
+- [A prim that was relocated out of a payload was missing](prim-lacks-its-opinions-in-another-payload.md)
 - [A print that was made with `--camera` or `--variant` rendered the default ones](print-forgets-its-camera.md)
 - [An unedited print froze the stage's `objects` and `materials`](print-freezes-objects.md)
 - [A shot with a camera of its own was blurred by the motion of the scene's](printed-shot-follows-camera-motion.md)
@@ -389,10 +407,14 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Two builds whose rays or messages differed could share a farm](probe-blind-to-records.md)
 - [Samples and ray depths on a render product were dropped](products-effort-is-dropped.md)
 - [A point instancer that is a proxy dropped the parts that are for rendering](proxy-instancer-drops-its-render-parts.md)
+- [A publish during one push gave every later push the old version](publish-during-a-push-poisons-later-pushes.md)
 - [A push said "Read 9 of 8"](push-counts-files-twice.md)
 - [Damage in the store that only a client has seen is not mended](push-does-not-mend-what-verify-found.md)
 - [A push left out a far PLY file of doubles](push-drops-ply-of-doubles.md)
+- [A push forgot what had been said as a payload was loaded](push-forgets-what-a-payload-said.md)
 - [The push that should mend the store left most lost blobs lost](push-leaves-lost-objects.md)
+- [A push missed a value clip that was written or edited](push-misses-a-clip.md)
+- [A push missed a nearer layer that an expression named](push-misses-a-layer-that-an-expression-names.md)
 - [A file that was saved during a push gave a scene of neither version](push-mixes-two-versions.md)
 - [A push mixed two versions of a USD payload](push-mixes-versions.md)
 - [The Python client reset the rest of the fog](python-fog-not-merged.md)
@@ -401,6 +423,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The queue's rows slide under a resting pointer, so a click changes another job](queue-rows-slide-under-the-pointer.md)
 - [A reader took the end of an earlier push for the end of its own](reader-believes-earlier-push.md)
 - [Readers of two versions of a file took each other's scene, or waited for ever](readers-of-two-versions.md)
+- [`refine` of a sequence ignored the options for its files](refine-drops-options-for-the-file.md)
 - [A backup that had exited 75 was made later, and pinned the store](refused-backup-is-made-later.md)
 - [The page's Regions paints a scene that is safe in the store as "Lost"](regions-paints-a-stored-scene-lost.md)
 - [Controls that only another renderer reads were ignored](renderers-controls-ignored.md)
@@ -413,7 +436,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Rough solid glass shows twice a light that it does not shade](rough-glass-shows-unshaded-light-twice.md)
 - [The roughest coat over metal was up to 1.36 times too bright](roughest-coat-over-metal.md)
 - [Moving smoke depended on its folder, and instances on their package's name](scene-depends-on-its-folder.md)
+- [A scene's id depended on the number of cores, and on which units had memos](scene-depends-on-who-read-what.md)
 - [A metallic UsdPreviewSurface with an opacity below one became an opaque white mirror](see-through-metal-turns-opaque.md)
+- [Sequences and OpenCue jobs mixed two versions after a publish that left the times of files alone](sequence-misses-a-publish.md)
 - [A sequence mixed two versions of an asset that was published meanwhile](sequence-mixes-a-resolvers-versions.md)
 - [A sequence mixes two versions of a stage that is saved meanwhile](sequence-mixes-versions-of-its-source.md)
 - [A sequence read all its images again when one that had keys changed](sequence-rereads-images.md)
@@ -504,6 +529,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A USD material was not the one that its file means](usd-material-not-the-files.md)
 - [The last column of a USD matrix was dropped](usd-matrix-loses-its-w.md)
 - [Several more inputs of a USD stage were changed with no warning](usd-more-silent-changes.md)
+- [One artist's setting of USD changed another's push](usd-setting-reaches-anothers-push.md)
 - [A stage's first camera, or its render settings, were passed over in silence](usd-settings-passed-over.md)
 - [Several small things in a source were changed with no warning](usd-silent-approximations.md)
 - [A USD spot light made no highlight on car paint, glass, water or chrome](usd-spot-has-no-reflection.md)
@@ -525,12 +551,15 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 
 ## Fixed: security
 
+- [Any artist could replace another's finals, or hold up their sequence](artist-replaces-anothers-finals.md)
 - [An artist could take more than their share of the disks in three ways](artists-share-has-gaps.md)
+- [A backslash in a pattern led out of a bucket's prefix](backslash-leaves-the-outputs.md)
 - [One artist could fill small disks for good through the cache of summaries](bake-cache-fills-disks.md)
 - [An artist could forge another's blob](forged-blob.md)
 - [An artist could put her own texture into another's push](forged-summary.md)
 - [Names, folders and wheels were trusted too far](hardening.md)
 - [A page over plain HTTP could give orders through an operator's browser](http-origin.md)
+- [The store of an earlier release stayed open to all if its nodes were started by hand](older-store-stays-open.md)
 - [One artist could use up every name, scene or disk](one-artist-takes-all.md)
 - [An artist could rename and remove another's scene](others-scene.md)
 - [A restore, or an etcd that goes back in time, revives revoked tokens](restore-revives-revoked-token.md)
@@ -541,6 +570,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Every user could read a secure farm's store and logs](secure-farms-store-is-open.md)
 - [A stranger could use up etcd's descriptors](strangers-use-up-etcds-descriptors.md)
 - [Submits whose images never came swelled the leader without bound](unfinished-submits-swell-leader.md)
+- [A web page could write to the etcd of a farm without secrets](web-page-writes-to-etcd.md)
 
 ## Fixed: crashes
 
@@ -583,6 +613,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A backlog kept its own scene off empty disks](backlog-keeps-its-scene-off.md)
 - [A backup kept a full store full](backup-keeps-a-full-store-full.md)
 - [One unreadable index locked a restored farm](bad-index-locks-a-restored-farm.md)
+- [An archived frame, or one of over 5 GB, paused its sequence for good](bucket-pauses-a-sequence-for-good.md)
 - [A push made no progress, and gave no reason, while a large frame was traced](busy-farm-starves-push.md)
 - [A busy worker accepted connections more slowly than they came, and was put in quarantine](busy-worker-accepts-too-slowly.md)
 - [Cancelled tries shut a farm with a store for good](cancelled-tries-shut-the-farm.md)
@@ -591,6 +622,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that reached nobody changed places with its peers for ever, and no job ended](cut-off-worker-changes-places-for-ever.md)
 - [A job whose damaged counts passed its order was traced for ever](damaged-counts-pass-the-order.md)
 - [With a dead name server, an election took a minute, or never ended](dead-name-server-stalls-elections.md)
+- [A sequence was accepted though its deep file could never be written](deep-files-name-is-not-checked.md)
 - [`--denoise` with many layers stands still on workers of 512 MB](denoise-stalls-with-many-layers.md)
 - [`--denoise` delivers nothing while the store is down](denoise-waits-for-a-failing-store.md)
 - [A drain took the only workers that a job fitted](drain-leaves-no-worker-for-a-job.md)
@@ -655,6 +687,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Backups that come more often than `keep-images` stop all expiry](regular-backups-stop-expiry.md)
 - [A folder store that hung for over six minutes stays dead after it is mounted again](remounted-store-stays-dead.md)
 - [A repair filled a volume that workers share](repair-fills-shared-volume.md)
+- [A sequence that is submitted again with its request key does not send its lost image](repeated-sequence-sends-no-lost-image.md)
 - [A push crawled after a coordinator's machine had lost power](replies-lost-after-a-power-loss.md)
 - [Frames went on resting in an outage, though the workers with their pages were back](rest-outlasts-the-pages-return.md)
 - [A leader that keeps restarting keeps the lead](restarting-leader-keeps-the-lead.md)
@@ -711,11 +744,11 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
+- [`bundle.sh` deleted the old bundle and the new one if the folder's name ended in a slash](bundle-deletes-its-own-draft.md)
 - [When every disk is busy, a frame crawls, and much of it is traced twice](busy-disks-repeat-work.md)
 - [Cancelled tries were not in an artist's share of the disks](cancelled-tries-escape-the-share-of-disks.md)
 - [One sample's indirect light could add more than `clamp`](clamp-does-not-bound-a-sample.md)
 - [Copying `tokens` to a coordinator ended other artists' commands](copying-tokens-ends-clients.md)
-- [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [A count fell after etcd had gone back to before a worker joined](count-falls-for-a-forgotten-worker.md)
 - [A cramped farm left a few regions on one copy](cramped-farm-leaves-regions-on-one-copy.md)
 - [A worker in a crash loop made frames ten times slower](crash-loop-slows-frames.md)
@@ -764,6 +797,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The test of a replaced sky failed now and then](flaky-sky-test.md)
 - [A job that came first in line had no room at a small keeper](flood-gets-too-far-ahead.md)
 - [An artist who floods a simulated farm now and then gets too much of it](flood-gets-too-much.md)
+- [Each frame listed its whole folder twice](frame-lists-its-whole-folder.md)
+- [Artists could not read the frames in a share of their group](frames-lose-the-shares-group.md)
 - [After a worker had frozen a few times, every later loss stopped the frame for half a minute](frozen-worker-teaches-patience.md)
 - [A scene on two full disks was said to have one copy](full-disks-are-called-one-copy.md)
 - [An etcd member whose disk had been full never returned](full-etcd-disk-never-returns.md)
@@ -789,6 +824,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Of several stuck jobs, only the first said why](job-behind-a-stall-has-no-reason.md)
 - [Karma's albedo and Cryptomatte were refused](karma-stock-layers-were-refused.md)
 - [Keys that the guide allows stopped a sequence after its first frame](keys-refused-in-mid-sequence.md)
+- [A killed leader left frames in its temporary folder](killed-leader-leaves-frames-in-its-temporary-folder.md)
 - [Some harmless attributes of other renderers were refused](labels-for-renderers-are-refused.md)
 - [`ferry render` passes a `--memory` that has no room for the image, and says nothing](large-frame-passes-memory.md)
 - [Small workers refused a scene whose cut-outs kept every texel](large-masks-refused.md)
@@ -855,6 +891,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [The kernel probe missed many features, so one picture could mix two kernels](probe-misses-features.md)
 - [The program outgrew its share of a small worker's cap](program-outgrows-its-share.md)
 - [Proxies for texture pages slowed a farm of three](proxies-slow-three-workers.md)
+- [A push failed when its temporary folder was full](push-fails-when-tmpdir-is-full.md)
 - [A push gave up while a worker could still reach the store](push-gives-up-while-a-worker-could-store.md)
 - [A push can be refused for one nearly full disk](push-is-dealt-to-a-nearly-full-disk.md)
 - [One cut-off worker had a sound one quarantined too, and a job paused](quarantine-counts-drained-workers.md)
@@ -874,6 +911,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A worker that returned with a smaller disk was filled](replaced-disk-is-filled.md)
 - [A farm that had been replaced finished a backup that it had refused](replaced-farm-finishes-a-backup.md)
 - [The first restart after a push moves regions](restart-copies-regions.md)
+- [A frame that an upgrade started again got a hallmark that no submit matched](restarted-frame-loses-its-recipe.md)
 - [A push straight after `restore` exited 75](restore-returns-before-its-workers.md)
 - [A restored farm never forgets a dead worker](restored-farm-forgets-no-worker.md)
 - [With no bounces, a farm refused shadow rays that went through panes](retraced-ray-refused-at-no-bounces.md)
@@ -900,6 +938,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [One machine's slow link held up every frame](slow-link-holds-up-every-frame.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
 - [A slow store let a replaced farm take an order](slow-store-lets-a-replaced-farm-take-an-order.md)
+- [A Slurm job ended if one of its first tasks was lost at the start](slurm-job-ends-if-a-task-is-lost-at-its-start.md)
 - [One small disk made a full farm refuse a push for good](small-disk-makes-a-full-farm-exit-2.md)
 - [Two sound volumes were refused](sound-fields-refused.md)
 - [A shot with 24.0, and a pbrt file with old Mac line ends, were refused](sound-text-refused.md)

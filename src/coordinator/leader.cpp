@@ -68,8 +68,8 @@ std::string describe_wait(const std::vector<WorkerNumber>& workers, const Member
 }  // namespace
 
 Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-               Election& election, StoreLink& store, const Election::Entries& entries,
-               std::function<void(Gathering)> on_gathered)
+               Election& election, Metadata& metadata, StoreLink& store,
+               const Election::Entries& entries, std::function<void(Gathering)> on_gathered)
     : context_{options,
                runtime,
                endpoint,
@@ -78,7 +78,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
                {runtime, election, entries},
                JobNumbers(runtime, entries),
                open_catalog(runtime, context_.farm, store),
-               {runtime, context_.store, entries},
+               {runtime, context_.store, election, entries},
                {runtime, election, entries}},
       membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
       recall_(context_, membership_, entries, std::move(on_gathered)),
@@ -107,6 +107,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
   Election::Writes farm = {{FarmState::kKey, context_.farm.serialized()}};
   context_.numbers.record_the_early(farm);
   context_.history.write(std::move(farm), [this] { farm_recorded_ = true; });
+  outputs_choice_.emplace(context_, metadata, entries);
   runtime.after({}, lifetime_.guard([this] { load_jobs(); }));
 }
 
@@ -404,10 +405,10 @@ void Leader::review_jobs() {
   if (may_take_orders()) sequences_.review();
 }
 
-// While every worker can write, none is missing that had the second copy of a state that was shown.
+// Only if etcd has gone back in time can a count have been shown that is not recorded.
 void Leader::review_arrears() {
   const bool is_late = context_.runtime.now() >= arrears_due_ - kTimeToRecordLoneArrears &&
-                       membership_.writable().size() < membership_.known().size();
+                       context_.farm.has_gone_back();
   bool has_any = false;
   for (const auto& [number, job] : board_.open_jobs()) {
     if (!job->has_arrears()) continue;

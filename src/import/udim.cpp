@@ -39,6 +39,9 @@ std::map<UdimNumber, fs::path> list_tiles(const fs::path& path) {
     const auto number = parse_number<UdimNumber>(name.substr(before.size(), kDigits));
     if (number >= kFirstUdim) tiles[*number] = path.parent_path() / name;
   }
+  std::string numbers;
+  for (const auto& [number, tile] : tiles) numbers += std::to_string(number) + ' ';
+  FileVersions::note_answer(path, numbers);
   return tiles;
 }
 

@@ -24,7 +24,7 @@ struct Member {
   bool said_goodbye = false;
   bool has_notice =
       false;  // It is about to be stopped, whether or not it has handed anything over.
-  bool is_released = false;   // It has notice, and no worker could inherit: the farm is stopping.
+  bool is_released = false;   // It has notice, and only the store can inherit from it.
   bool is_given_up = false;   // Its copies are to be made again elsewhere.
   bool was_ever_led = false;  // A plan of some leader has reached this process.
   std::optional<Instant>
@@ -67,7 +67,6 @@ struct Member {
   // The StoreCatalog::Look at which it began to leave. It leaves to the store only what has been
   // seen there since.
   uint64_t departure = 0;
-  Instant departed_at;
 
   std::optional<pb::Peer> listing;  // Its entry in the list of live workers.
   uint64_t listing_revision = 0;    // When that entry last changed.

@@ -26,15 +26,6 @@ pb::Response Membership::take_roll(const pb::TakeRoll& roll) {
 void Membership::begin_departure(Member& member) {
   member.needed_for.reset();
   member.departure = context_.store.begin_look();
-  member.departed_at = context_.runtime.now();
-}
-
-// A store that is in trouble is the likeliest to have lost something, so a released worker gives up
-// only on one that cannot be listed. Nor does it do so at once: the store may be back unnoticed,
-// and the worker may be about to be up.
-bool Membership::awaits_the_store(const Member& member) const {
-  return has_a_store() && ((member.is_up() && !context_.store.link().cannot_list()) ||
-                           last_review_ - member.departed_at < kLeastSilence);
 }
 
 std::vector<WorkerNumber> Membership::departing() const {
@@ -59,12 +50,11 @@ void Membership::set_hindered(const std::map<WorkerNumber, std::string>& workers
 }
 
 // A full disk may soon have room, and a worker that was stopped may be restarting, like one that
-// was killed. With a store there is little to inherit, and a farm may be scaled to nothing.
+// was killed.
 bool Membership::may_inherit_soon(const Member& member) const {
   if (member.is_released || (member.has_notice && detector_.seems_to_run(member))) return false;
   return (member.is_up() && !member.has_notice) ||
-         is_briefly_down(static_cast<WorkerNumber>(member.record.number()),
-                         has_a_store() ? kRepairDelay : kBootingTime);
+         is_briefly_down(static_cast<WorkerNumber>(member.record.number()));
 }
 
 // The rest must be enough to take new work, and have the memory for the largest scene.
@@ -124,7 +114,9 @@ bool Membership::judge_all() {
     if (!member.is_straggler) speeds_.forget(static_cast<WorkerNumber>(member.record.number()));
   }
   farm.silence_limit = kMostSilence;
+  // A new worker may come at any moment. Only a farm with a store has no need to wait for one.
   farm.has_an_heir =
+      !has_a_store() ||
       std::ranges::any_of(members_, std::bind_front(&Membership::may_inherit_soon, this));
   farm.spares_the_draining = has_drains && !needs_the_draining_ && can_spare([&](WorkerNumber one) {
                                return members_[one].record.draining();
@@ -140,9 +132,10 @@ bool Membership::judge_all() {
     const auto before = std::pair(listed == Standing::kLeaving, member.is_released);
     listed = member.standing;
     if (detector_.seems_to_run(member)) member.is_released = member.has_notice && !farm.has_an_heir;
-    if (std::pair(listed == Standing::kLeaving, member.is_released) != before)
+    // A store may come back from an outage without what was seen in it before.
+    if (std::pair(listed == Standing::kLeaving, member.is_released) != before ||
+        (member.is_released && context_.store.link().cannot_list()))
       begin_departure(member);
-    if (member.is_released && !awaits_the_store(member)) member.needed_for = "";
   }
   return has_changed;
 }

@@ -20,11 +20,12 @@ namespace {
 void note_source_file(const Json& file) {
   const std::filesystem::path path = file["path"].text();
   if (file["size"]) {
-    FileVersions::note(path, {file["size"].integer(), file["written"].integer()});
+    FileVersions::note(path, {file["size"].integer(), file["written"].integer(),
+                              file["inode"].integer(), file["changed"].integer()});
   } else if (file["ending"]) {
     FileVersions::note_family({path, file["ending"].text()});
   } else if (file["asset"]) {
-    FileVersions::note_resolution(file["asset"].text(), path);
+    FileVersions::note_answer(file["asset"].text(), path);
   } else {
     FileVersions::note_missing(path);
   }
@@ -77,6 +78,8 @@ class StreamReader {
     } else if (kind == "error") {
       tasks_.finish();
       throw BadInput("{}: {}", record.place(), record.fields()["text"].text());
+    } else if (kind == "doubt") {
+      if (memos_) memos_->doubt();
     } else if (!memos_ || !memos_->take(record)) {
       record.fields()["kind"].fail("\"{:.40}\" is not known", kind);
     }
