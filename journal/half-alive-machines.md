@@ -66,6 +66,8 @@ Real processes on one host, with a network namespace and a CPU quota for each ma
 | A link of 16 Mbit/s, of 8 machines | 1.8; 28.5 | 4.6; 4.2 | 6.6 | That machine. It moved 1.4 MB/s, and others 9.2 |
 | A disk of 30 operations a second | 2.1; 9.0 | 2.2; 1.6 | 3.7 | That machine. It moved 1.0 MB/s, and others 13.8 |
 
+With a link of 2 Mbit/s the same machine went out, and no other, but its fault was named as a cut. The first two frames took 8.7 and 7.5 s for a calm 5.0.
+
 The load simulator, with `--workers 48 --workers-per-machine 4 --width 960 --height 540 --spp 32 --no-textures --drafts 8 --draft-width 480 --draft-height 270 --at 0.3`:
 
 | `--fault` | The frame that meets it, s | The next draft | The last draft | The verdict came after |
@@ -77,6 +79,14 @@ The load simulator, with `--workers 48 --workers-per-machine 4 --width 960 --hei
 | `slow-link` | 5.80 | 0.99 | 0.57 | 3.4 s |
 | `slow-disk` | 4.68 | 0.96 | 0.56 | 3.2 s |
 | `half-speed` | 3.67 | 0.88 | 0.57 | None. `Speeds` gives it fewer tiles |
+
+With 80 workers on ten machines, a link of about 100 Mbit/s each way was found after 4.3 s: it moved 10 MB/s, and others 50.
+
+**An hour of overload** put nobody out, and no worker was ever down: `--workers 8 --workers-per-machine 1 --no-textures --width 480 --height 270 --spp 64 --artists 30 --finals 3 --seconds 3600 --kilobyte-cost 150`.
+Half of its 360 working frames took over 44 s. Nor did three frames at once on 80 workers whose ports left the cores idle for 83% of the time
+(`--workers 80 --width 960 --height 540 --spp 16 --kilobyte-cost 25 --replicas 0.5 market+waterfront+market market`).
+
+**Not found:** a slow link on the leader's own machine, which its trials do not cross, and a disk that is throttled for one of the workers that share it.
 
 **Costs.** A worker asks the kernel about each link in use four times a second. A calm farm has no trials. A suspect costs it and one other machine up to 4 MB each way every
 4 s, and a machine that is out as much. Any cut now costs a whole machine for 4 s at least, even if the fault is one worker's.

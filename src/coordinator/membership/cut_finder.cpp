@@ -175,12 +175,14 @@ void CutFinder::review(Duration allowance) {
   if (suspects.empty()) return;
   const size_t most_cuts = std::ranges::max_element(suspects, {}, &Suspect::cuts)->cuts;
   std::erase_if(suspects, [&](const Suspect& suspect) { return suspect.cuts < most_cuts; });
-  // Any of these will do, so the farm loses the one that it needs least. Last comes whether it is
-  // only accused, since a worker that reports a cut is at least able to notice one.
+  // Any of these will do, so the farm loses the one that it needs least. A link that is very slow
+  // seems broken, and its own machine has most waits. Last comes whether a machine is only accused,
+  // since a worker that reports a cut is at least able to notice one.
   const auto fitness = [&](const Suspect& suspect) {
     const bool is_only_accused = std::ranges::all_of(
         suspect.workers, [&](WorkerNumber one) { return members_[one].unreachable.empty(); });
-    return std::tuple(count_domains(suspect.workers), members_[*suspect.workers.begin()].lags(),
+    const Member& first = members_[*suspect.workers.begin()];
+    return std::tuple(count_domains(suspect.workers), first.lags(), lags_.link_wait_of(first),
                       suspect.live_cuts, -std::ssize(suspect.workers), is_only_accused);
   };
   quarantine(*std::ranges::max_element(suspects, {}, fitness), broken);

@@ -86,8 +86,10 @@ LagFinder::Workers LagFinder::workers_of(const Key& key) const {
 
 double LagFinder::wait_of(Device device, const Workers& workers) const {
   double sum = 0;
-  for (const WorkerNumber worker : workers)
-    sum += device == Device::kLink ? loads_[worker].link_wait : loads_[worker].disk_wait;
+  for (const WorkerNumber worker : workers) {
+    if (worker < loads_.size())
+      sum += device == Device::kLink ? loads_[worker].link_wait : loads_[worker].disk_wait;
+  }
   return sum / static_cast<double>(workers.size());
 }
 
@@ -106,6 +108,11 @@ bool LagFinder::is_trying_the_link_of(const Member& member) const {
   const auto found = cases_.find(key_of(Device::kLink, member));
   return !member.lags() && found != cases_.end() &&
          (found->second.is_under_way || found->second.rounds > 0);
+}
+
+double LagFinder::link_wait_of(const Member& member) const {
+  const double wait = wait_of(Device::kLink, workers_of(key_of(Device::kLink, member)));
+  return wait >= kLeastSuspectWait ? wait : 0;
 }
 
 void LagFinder::review(bool is_overloaded) {
@@ -159,7 +166,8 @@ void LagFinder::look_for_suspects(Device device) {
     if (3 * (lagging + workers.size()) > running) continue;
     if (const Case& found = cases_[key]; found.is_under_way || runtime_.now() < found.next_round)
       continue;
-    // A trial of a worker on the leader's own machine uses no network, and is no measure for others.
+    // A trial of a worker on the leader's own machine uses no network, and is no measure for
+    // others.
     Workers others;
     for (const auto& entry : std::span(ranking).first(sound)) {
       const std::string& machine = members_[entry.second].machine;

@@ -24,10 +24,12 @@ class LagFinder {
 
   void hear(WorkerNumber worker, const pb::Heartbeat& heartbeat);
   void forget(WorkerNumber worker);
-  // While the workers seem short of CPU time no disk is suspected, since its calls wait for that too.
-  // Links still are: a very slow one is enough to make them seem so.
+  // While the workers seem short of CPU time no disk is suspected, since its calls wait for that
+  // too. Links still are: a very slow one is enough to make them seem so.
   void review(bool is_overloaded);
   bool is_trying_the_link_of(const Member& member) const;
+  // How long the link of the worker's machine keeps messages waiting, or zero if that is harmless.
+  double link_wait_of(const Member& member) const;
 
  private:
   // The first five are averages over the last second or two, and the rates are in bytes a second.

@@ -43,6 +43,16 @@ TEST_F(CutMachines, TheOneWithMostCutsGoesOutAndTheOneThatItKeptOutComesBack) {
   EXPECT_THAT(up(), ElementsAre(2, 3, 4, 5));
 }
 
+TEST_F(CutMachines, OfTwoEndsTheOneWhoseOtherLinksAreCongestedGoesOut) {
+  pb::Congestion& link = *workers_.heartbeat(0).add_congestion();
+  link.set_peer(4);
+  link.set_wait_ms(1000);
+  link.set_bytes(kKilobyte);
+  workers_.heartbeat(0).add_unreachable(2);
+  workers_.run_for(3s);
+  EXPECT_THAT(up(), ElementsAre(2, 3, 4, 5));
+}
+
 TEST_F(CutMachines, ACutWithinOneCostsOneWorker) {
   workers_.heartbeat(0).add_unreachable(1);
   workers_.run_for(1min);
