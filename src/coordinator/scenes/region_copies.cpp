@@ -339,10 +339,10 @@ void RegionCopies::adopt(uint32_t region, std::span<const WorkerNumber> finders)
   const auto newcomer = std::ranges::find_if(
       finders, [&](WorkerNumber worker) { return std::ranges::count(holders, worker) == 0; });
   if (newcomer == finders.end()) return;
-  const auto rest = std::ranges::stable_partition(holders, [&](WorkerNumber worker) {
+  const auto rest = std::stable_partition(holders.begin(), holders.end(), [&](WorkerNumber worker) {
     return !membership_[worker].record.forgotten() && may_be_whole_on(worker, region);
   });
-  const auto kept = min<ptrdiff_t>(rest.begin() - holders.begin(), membership_.most_copies());
+  const auto kept = min<ptrdiff_t>(rest - holders.begin(), membership_.most_copies());
   if (holders.size() >= most_holders(membership_)) {
     const auto spare = std::find_if(holders.rbegin(), holders.rend() - kept, [&](WorkerNumber one) {
       return std::ranges::count(finders, one) == 0;
