@@ -1,8 +1,10 @@
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <functional>
 #include <memory>
+#include <set>
 
 #include "base/error.h"
 #include "base/system/file.h"
@@ -42,10 +44,16 @@ class OutputPlace {
     std::function<bool(const Found*)> may_go_on;
     // A request to replace the present file may still be on its way.
     bool is_contested = false;
+    // For so long, another process's request may yet arrive.
+    std::chrono::nanoseconds doubted_for{};
+    // Whether that file was written by an earlier sequence. It may be asked long after the put.
+    std::function<bool(const Found&)> is_earlier;
   };
 
   virtual ~OutputPlace() = default;
 
+  // Names the mounts that a call may pass through. This one never blocks.
+  virtual std::set<std::string> mounts() { return {}; }
   // It changes nothing, and looks at no file's bytes.
   virtual void inspect(const std::string& path) = 0;
   // Calls `take` if there is such a file.

@@ -101,6 +101,21 @@ class OneCommand(VersionTest):
         code, said = self.render_with(self.save_alike, "stage.usda")
         self.assertEqual(code, 0, said)
 
+    def test_nor_does_a_clip_that_a_simulation_writes_for_a_later_frame(self):
+        def simulate(*frames):
+            for frame in frames:
+                self.layer(f"sim.{frame}.usda", prim("Cube", "it", f"double size.timeSamples = {{{frame}: {frame}}}"))
+
+        listed = f"asset[] assetPaths = [{', '.join(f'@./sim.{n}.usda@' for n in range(1, 10))}]\ndouble2[] active = {[(n + 1, n) for n in range(9)]}"
+        template = 'string templateAssetPath = "./sim.#.usda"\ndouble templateStartTime = 1\ndouble templateEndTime = 9\ndouble templateStride = 1'
+        self.layer("manifest.usda", prim("Cube", "it", "double size"))
+        simulate(*range(1, 8))
+        for later, files in ((8, listed), (9, template)):
+            clips = f'clips = {{\ndictionary default = {{\n{files}\nasset manifestAssetPath = @./manifest.usda@\nstring primPath = "/it"\n}}\n}}'
+            self.stage(SUN, prim("Cube", "it", "double size", metadata=clips))
+            code, said = self.render_with(lambda later=later: simulate(later), "stage.usda")
+            self.assertEqual(code, 0, said)
+
     def test_the_images_of_a_shots_keys_are_of_one_set(self):
         def paint(value, *frames):
             for frame in frames:
@@ -144,9 +159,12 @@ class Tasks(VersionTest):
         self.start_farm(1)
         self.ferry("push", self.still, "--name", "set", "--time", 0)
         shot = self.pan[-1]
-        launch, text = ("--shot", shot, "--versions", "launch"), shot.read_text()
+        (self.folder / "shared").mkdir()
+        (self.folder / "shared").chmod(0o770)
+        launch, text = ("--shot", shot, "--versions", "shared/launch"), shot.read_text()
         at_once = [self.start("submit", "set", *TINY, "--frames", frame, "--detach", *launch) for frame in range(1, 5)]
         self.assertEqual([task.wait() for task in at_once], [0] * 4)
+        self.assertEqual((self.folder / "shared/launch").stat().st_mode & 0o777, 0o660, "another user's task must lock it")
         shot.write_text(text.replace("20,", "30,"))
         self.assertIn(f"pan.json: {CHANGED}", self.task(5, *launch, scene="set", expect=2))
         shot.write_text(text)
