@@ -147,7 +147,7 @@ bool CutFinder::change_places(const Links& kept_out) {
       const Quarantine& verdict = *members_[one].quarantine;
       const Duration age = runtime_.now() - verdict.since;
       const auto is_among_them = [&](const auto& entry) {
-        return !entry.second && all.contains(entry.first);
+        return !entry.second && suspect.accusers.contains(entry.first);
       };
       if (age >= kQuarantineTime && unreached_by(members_[one]).size() == 1 &&
           (age >= kRecoveryTime || std::ranges::none_of(verdict.accusers, is_among_them)))
