@@ -102,6 +102,7 @@ the commits that it cites.
 | [leads-on-limits](leads-on-limits.md) | Does every command end within its memory? | Three more leads were bugs. | - |
 | [one-ledger-of-room](one-ledger-of-room.md) | Who gets the disks' room? | Last copies, then the first job and its scene, then repairs, then the rest, all by volume. | - |
 | [one-rule-for-copies](one-rule-for-copies.md) | Where do copies go, and who counts the room? | One rule, one ledger and one standing; neighbours on a ring share copies. | 9 fatal partners for each worker, down from 32 to 136 |
+| [other-keepers](other-keepers.md) | Who has a change that etcd forgets, once the workers are gone? | Every coordinator that kept running, and the store. | With a store, 1 of 75 violent runs loses a change, down from 6 |
 | [pacing-the-store](pacing-the-store.md) | How do hundreds of workers share a small store? | The leader has one window for all uploads, and each node one for its reads. | At most 1 GB of blobs on its way in |
 | [replacing-a-farm](replacing-a-farm.md) | How is a replaced farm kept from harming the restored one? | The restore claims the store first, and every farm lists the claims after it acts. | One listing for each order |
 | [riding-out-the-store](riding-out-the-store.md) | What goes on while the store fails? | All that does not need it. | - |

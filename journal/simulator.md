@@ -206,6 +206,8 @@ Without `reclaim` the mix fails 1 seed of 100, where a retired worker and a lost
 | 5: seeds 35, 48, 50, 61 and 87 | A job is forgotten, or a change to a worker is lost | [Nobody who is up knows of the change](bugs/nobody-up-knows-of-a-change.md). These runs lost 7 to 62 workers, and etcd went back 9 to 44 times. We logged every heartbeat's newest copy and mark, and no worker that the last leader heard had either for the lost change |
 | 1: seed 9 | A count fell from 1 to 0 | etcd forgot the count, and all the workers that were up when it was shown were then destroyed. [The protocol](../docs/protocol/control.md#when-etcd-as-a-whole-has-forgotten) states this limit |
 
+The forgotten changes were lost for good. Since then [the coordinators and the store keep copies too](other-keepers.md), which has later figures for this mix.
+
 **Wrong guess.** We suspected that a worker with notice leaves without handing over its copies of the records. In seed 87, where a leader was in office, the copy did reach a newcomer before the leaver ended. That newcomer was then destroyed 0.15 s after its own notice, while no leader was in office.
 
 No seed draws either rewind, so this mix arises only when it is named. `--faults` could refuse a rewind beside `reclaim`, `mass-loss`, `churn`, `lose-all`, `lose-worker` or `lose-region`.

@@ -15,7 +15,10 @@ namespace ferry {
 
 Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport& transport,
                          Metadata& metadata)
-    : options_(std::move(options)), runtime_(runtime), metadata_(metadata) {
+    : options_(std::move(options)),
+      runtime_(runtime),
+      metadata_(metadata),
+      recent_(std::make_unique<RecentCopies>()) {
   store_ =
       std::make_unique<StoreTrial>(runtime, options_.open_store, StoreTrial::Role::kCoordinator);
   store_reader_ = std::make_unique<StoreReader>(
@@ -26,6 +29,12 @@ Coordinator::Coordinator(CoordinatorOptions options, Runtime& runtime, Transport
   on_wire.call_store = std::bind_front(&StoreReader::serve, store_reader_.get());
   on_wire.on_request = [this](const pb::Request& request, const Endpoint::Respond& respond) {
     if (request.has_read_backup()) return store_->serve(request.read_backup(), respond);
+    if (request.has_read_copies()) return respond(recent_->answer(request.read_copies()));
+    if (request.has_keep_copies()) {
+      if (leader_) return respond(error_response("this coordinator leads"));
+      recent_->keep(request.keep_copies());
+      return respond({});
+    }
     if (!leader_) return respond(error_response("this coordinator does not lead"));
     leader_->serve(request, respond);
   };
@@ -101,12 +110,13 @@ void Coordinator::lead(Election::Entries entries) {
   released::refuse_unreleased_records(entries);
   if (!bar.empty()) election_->write(bar, [] {});
   const auto start_over = [this](Gathering gathering) {
+    for (const auto& entry : recent_->all()) gathering.add(entry.second);
     gathering_ = std::make_unique<Gathering>(std::move(gathering));
     term_of_gathering_ = election_->term() + 1;
     election_->start_over();
   };
   leader_ = std::make_unique<Leader>(options_, runtime_, *endpoint_, *election_, metadata_,
-                                     store_->watched_link(), entries, start_over);
+                                     store_->watched_link(), *recent_, entries, start_over);
   const std::string& present = leader_->store_location();
   if (!options_.store.empty() && options_.store != present) {
     overlooked_ = std::make_unique<OverlookedLeader>(options_.store, present, runtime_, metadata_,

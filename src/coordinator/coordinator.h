@@ -15,6 +15,7 @@ class Endpoint;
 class Invariants;
 class Leader;
 class OverlookedLeader;
+class RecentCopies;
 class Restorer;
 class Rounds;
 class StoreReader;
@@ -50,6 +51,7 @@ class Coordinator {
   std::unique_ptr<Endpoint> endpoint_;
   std::unique_ptr<Rounds> rounds_;
   std::unique_ptr<Election> election_;
+  std::unique_ptr<RecentCopies> recent_;
   std::unique_ptr<Leader> leader_;
   std::unique_ptr<OverlookedLeader> overlooked_;
   std::unique_ptr<Restorer> restorer_;

@@ -68,7 +68,7 @@ std::string describe_wait(const std::vector<WorkerNumber>& workers, const Member
 }  // namespace
 
 Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-               Election& election, Metadata& metadata, StoreLink& store,
+               Election& election, Metadata& metadata, StoreLink& store, RecentCopies& recent,
                const Election::Entries& entries, std::function<void(Gathering)> on_gathered)
     : context_{options,
                runtime,
@@ -82,6 +82,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
                {runtime, election, entries}},
       membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
       recall_(context_, membership_, entries, std::move(on_gathered)),
+      other_keepers_(context_, membership_, recall_, recent),
       directory_(context_, membership_),
       blob_gc_(context_, membership_, directory_,
                [this](const BlobId& id) { return board_.is_in_use(id); }),
@@ -270,6 +271,7 @@ void Leader::forget_worker(WorkerNumber worker) {
 void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond) {
   if (request.has_gateway()) {
     if (request.gateway().has_take_roll()) {
+      other_keepers_.hear(request.gateway().take_roll());
       backup_check_.hear(request.gateway().take_roll());
       return respond(membership_.take_roll(request.gateway().take_roll()));
     }
@@ -344,7 +346,7 @@ bool Leader::settle() {
     all_reported = all_reported && ((member.is_up() && member.reported > 0) || is_dead);
   }
   const bool is_surveyed = library_.survey();
-  if (!farm_recorded_ || !is_surveyed ||
+  if (!farm_recorded_ || !is_surveyed || other_keepers_.are_awaited() ||
       (!all_reported && context_.runtime.now() - elected_at_ < kLeastSilence))
     return false;
   recall_.review();
@@ -436,6 +438,7 @@ void Leader::review_storage() {
   rollbacks_.review();
   recall_.review();
   record_copier_.review();
+  other_keepers_.review();
   renewal_.review();
   board_.restart_some();
   board_.review_storage(blob_copier_);
@@ -447,7 +450,7 @@ void Leader::review_storage() {
         job == board_.jobs().end() ? nullptr : job->second.image().in_store();
     return stored == nullptr ? 0 : stored->count_lacking();
   });
-  store_keeper_.review(inheritance_.is_settled());
+  store_keeper_.review(inheritance_.is_settled() && recall_.has_heard_the_store);
   blob_gc_.review();
   stray_records_.review();
   context_.clock.review();

@@ -6,6 +6,7 @@
 #include "coordinator/blobs/blob_gc.h"
 #include "coordinator/blobs/stray_records.h"
 #include "coordinator/recall/inheritance.h"
+#include "coordinator/recall/other_keepers.h"
 #include "coordinator/recall/record_copier.h"
 #include "coordinator/recall/renewal.h"
 #include "coordinator/scenes/rollback_detector.h"
@@ -21,8 +22,8 @@ namespace ferry {
 class Leader {
  public:
   Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-         Election& election, Metadata& metadata, StoreLink& store, const Election::Entries& entries,
-         std::function<void(Gathering)> on_gathered);
+         Election& election, Metadata& metadata, StoreLink& store, RecentCopies& recent,
+         const Election::Entries& entries, std::function<void(Gathering)> on_gathered);
 
   // Whether the worker follows another leader of this farm, whose term is no older than this one's.
   bool is_outranked_by(const pb::Heartbeat& heartbeat) const;
@@ -65,6 +66,7 @@ class Leader {
   LeaderContext context_;
   Membership membership_;
   Recall recall_;
+  OtherKeepers other_keepers_;
   RecordCopier record_copier_{context_, membership_, recall_};
   BlobDirectory directory_;
   BlobGc blob_gc_;

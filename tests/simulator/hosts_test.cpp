@@ -67,7 +67,11 @@ TEST_F(HostedJobs, MoveToTheirOwnSceneIfTheirHostIsLost) {
   for (int added = 0; added < 4; ++added) farm_.start(farm_.add(Machine::Role::kWorker));
   run_for(30s);
   place(orders_.emplace_back("ann/again", orders_.back()));
-  EXPECT_TRUE(finishes(artist, 300s));
+  EXPECT_TRUE(run_until([&] { return artist.is_satisfied(); }, 300s));
+  // The job that was last seen may be the other artist's.
+  pb::ApiRequest request;
+  request.mutable_job()->set_job(orders_[1].job);
+  EXPECT_EQ(ask(request).job().state(), pb::JobInfo::DONE);
 }
 
 }  // namespace

@@ -89,6 +89,7 @@ void History::write(Election::Writes writes, std::function<void()> done) {
   writes[kKey] = record_.SerializeAsString();
   election_.write(std::move(writes), [this, copies = std::move(copies), done = std::move(done)] {
     for (const pb::RecordCopy& copy : copies) uncopied_[copy.key()] = copy;
+    for (pb::RecordCopy& copy : dated(copies)) on_committed(std::move(copy));
     on_uncopied();
     done();
   });
@@ -119,20 +120,24 @@ void History::close_gaps() {
 
 // Changes that were taken back are in no span until the gaps are closed, so until then only the
 // serials say that later ones follow them.
-std::vector<pb::RecordCopy> History::dated_copies() const {
+std::vector<pb::RecordCopy> History::dated(std::vector<pb::RecordCopy> copies) const {
   const double correction = clock_correction().value_or(0);
   const uint64_t now = time_of_day(correction), latest = time_of_day(correction + kSlackSeconds);
-  std::vector<pb::RecordCopy> copies;
-  for (const auto& entry : uncopied_) {
-    pb::RecordCopy& copy = copies.emplace_back(entry.second);
+  for (pb::RecordCopy& copy : copies) {
     if (copy.serial() <= latest || !record_.recalled().empty()) continue;
     copy.set_unix_nanoseconds(now);
     for (const pb::HistoryRecord::Span& span : record_.spans()) {
       if (span.last() >= now && span.first() <= copy.serial()) *copy.add_earlier() = span;
     }
   }
-  std::ranges::stable_sort(copies, {}, &pb::RecordCopy::serial);
   return copies;
+}
+
+std::vector<pb::RecordCopy> History::dated_copies() const {
+  std::vector<pb::RecordCopy> copies;
+  for (const auto& entry : uncopied_) copies.push_back(entry.second);
+  std::ranges::stable_sort(copies, {}, &pb::RecordCopy::serial);
+  return dated(std::move(copies));
 }
 
 void History::note_copied(const pb::RecordCopy& copy) {

@@ -52,6 +52,8 @@ class History {
   std::vector<pb::RecordCopy> dated_copies() const;
   void note_copied(const pb::RecordCopy& copy);
   std::function<void()> on_uncopied = [] {};
+  // It is given each copy as its change commits, in the form of `dated_copies`.
+  std::function<void(pb::RecordCopy)> on_committed = [](const pb::RecordCopy&) {};
   // It may add to a change's writes. What it adds is not copied.
   std::function<void(uint64_t serial, Election::Writes&)> on_write = [](uint64_t, auto&) {};
   // The seconds to add to this machine's time of day, or nothing if too few clocks could outvote
@@ -66,6 +68,7 @@ class History {
 
   uint64_t time_of_day(double correction) const;
   bool has_leapt(const RunStart& start, uint64_t time) const;
+  std::vector<pb::RecordCopy> dated(std::vector<pb::RecordCopy> copies) const;
 
   Runtime& runtime_;
   Election& election_;

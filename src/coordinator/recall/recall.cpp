@@ -6,6 +6,10 @@ namespace {
 constexpr Duration kRetryPause = 5s;
 constexpr size_t kBytesAtOnce = 256 * kKilobyte;
 
+uint64_t mark_of(const std::string& keeper, uint64_t serial) {
+  return hash_of(hash_text(keeper), serial);
+}
+
 // Between two in the middle, the clock that is nearer the leader's counts.
 double median_of(std::vector<double> offsets) {
   std::ranges::sort(offsets);
@@ -43,7 +47,8 @@ Recall::Recall(LeaderContext& context, const Membership& membership,
 void Recall::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat) {
   const bool is_ours = heartbeat.farm_of_copies() == context_.lineage();
   const uint64_t newest = newest_[worker] = is_ours ? heartbeat.newest_serial() : 0;
-  const uint64_t mark = hash_of(hash_text(heartbeat.worker().name()), newest);
+  const uint64_t mark = mark_of(heartbeat.worker().name(), newest);
+  if (heartbeat.library_mark().farm() == context_.lineage()) veterans_.insert(worker);
   if (context_.history.has(newest) || context_.history.has_recalled(mark)) {
     unchecked_.erase(worker);
     untried_.erase(worker);
@@ -52,6 +57,16 @@ void Recall::hear(WorkerNumber worker, const pb::Heartbeat& heartbeat) {
     last_news_ = context_.runtime.now();
     context_.may_lack_records = true;
   }
+}
+
+bool Recall::hear(const std::string& keeper, uint64_t serial, Read read) {
+  const uint64_t mark = mark_of(keeper, serial);
+  if (context_.history.has(serial) || context_.history.has_recalled(mark)) return false;
+  other_news_[mark] = {serial, std::move(read)};
+  has_untried_others_ = true;
+  last_news_ = context_.runtime.now();
+  context_.may_lack_records = true;
+  return true;
 }
 
 bool Recall::is_checked(WorkerNumber worker) const {
@@ -82,24 +97,27 @@ void Recall::review() {
     return membership_[entry.first].record.forgotten();
   };
   std::erase_if(unchecked_, is_gone);
+  // A keeper may never be able to give its news.
+  const bool is_hopeful = context_.runtime.now() - last_news_ < context_.options.keep_unused;
+  if (!is_hopeful && !expects_news()) other_news_.clear();
   if (context_.farm.lacks_keepers() && awaited_keepers().empty()) {
     context_.farm.set_lacks_keepers(false);
     context_.save_farm();
   }
-  if ((context_.farm.has_gone_back() || stamps_.are_kept()) &&
-      std::ranges::all_of(membership_.known(),
-                          [&](const auto& entry) { return is_checked(entry.second); })) {
+  if ((context_.farm.has_gone_back() || stamps_.are_kept()) && has_heard_the_store &&
+      other_news_.empty() && std::ranges::all_of(membership_.known(), [&](const auto& entry) {
+        return is_checked(entry.second);
+      })) {
     context_.history.close_gaps();
     stamps_.erase_all();
     context_.farm.set_has_gone_back(false);
     context_.save_farm();
   }
   const auto runs = [&](const auto& entry) { return membership_.seems_to_run(entry.first); };
-  const bool is_due = context_.runtime.now() >= next_try_ && std::ranges::any_of(unchecked_, runs);
-  if (!gathering_ && (is_due || !untried_.empty())) gather();
-  // A worker may never be able to give its news.
-  const bool awaits_news =
-      !unchecked_.empty() && context_.runtime.now() - last_news_ < context_.options.keep_unused;
+  const bool is_due = context_.runtime.now() >= next_try_ &&
+                      (std::ranges::any_of(unchecked_, runs) || !other_news_.empty());
+  if (!gathering_ && (is_due || has_untried())) gather();
+  const bool awaits_news = is_hopeful && (!unchecked_.empty() || !other_news_.empty());
   context_.may_lack_records = context_.farm.has_gone_back() || awaits_news;
   if (context_.may_lack_records) stamps_.begin();
 }
@@ -107,12 +125,31 @@ void Recall::review() {
 // If news comes, the other workers are asked too, since they may have later changes to the same
 // keys.
 void Recall::gather() {
-  is_awaited_ = !untried_.empty();
+  is_awaited_ = has_untried();
   untried_.clear();
+  has_untried_others_ = false;
   gathering_.emplace();
-  read_from(true, [this] {
+  const Runtime::Task go_on = countdown(2, [this] {
     if (gathering_->marks.empty()) return finish();
     read_from(false, [this] { finish(); });
+  });
+  read_others(go_on);
+  read_from(true, go_on);
+}
+
+// If this leader has been deposed, what seems to be news is its successor's work.
+void Recall::read_others(const Runtime::Task& then) {
+  if (other_news_.empty()) return then();
+  context_.election.confirm([this, then, others = other_news_] {
+    const Runtime::Task done = countdown(others.size(), then);
+    for (const auto& [mark, other] : others) {
+      gathering_->highest_serial = max(gathering_->highest_serial, other.serial);
+      other.read([this](const pb::RecordCopy& copy) { gathering_->add(copy); },
+                 [this, done, mark = mark](bool has_all) {
+                   if (has_all) gathering_->marks.push_back(mark);
+                   done();
+                 });
+    }
   });
 }
 
@@ -132,24 +169,24 @@ void Recall::read_from(bool has_news, const Runtime::Task& then) {
       done();
     };
     read(
-        worker, [this](const pb::RecordCopy& copy) { gathering_->add(copy); }, end);
+        membership_[worker].record.address(),
+        [this](const pb::RecordCopy& copy) { gathering_->add(copy); }, end);
   }
   done();
 }
 
-void Recall::read(WorkerNumber worker, const std::function<void(const pb::RecordCopy&)>& take,
-                  const std::function<void(bool)>& done, uint64_t from) const {
+void Recall::read(const Address& node, const Take& take, const std::function<void(bool)>& done,
+                  uint64_t from) const {
   pb::Request request;
   request.set_read_copies(from);
-  const auto hear = [this, worker, from, take, done](const pb::Response& response) {
+  const auto hear = [this, node, from, take, done](const pb::Response& response) {
     const pb::RecordCopies& page = response.copies();
     if (page.farm() != context_.lineage()) return done(false);
     std::ranges::for_each(page.copies(), take);
-    if (page.next() > from) return read(worker, take, done, page.next());
+    if (page.next() > from) return read(node, take, done, page.next());
     done(true);
   };
-  context_.endpoint.call(membership_[worker].record.address(), std::move(request), kSlowCallTimeout,
-                         lifetime_.guard(hear));
+  context_.endpoint.call(node, std::move(request), kSlowCallTimeout, lifetime_.guard(hear));
 }
 
 // A new copy would hide the news on a worker that has come back with some meanwhile.
@@ -179,7 +216,7 @@ void Recall::finish() {
     next_try_ = context_.runtime.now() + kRetryPause;
     return;
   }
-  context_.runtime.warn("the workers have records that etcd has forgotten, which are taken back");
+  context_.runtime.warn("the farm has records that etcd has forgotten, which are taken back");
   for (const pb::RecordCopy& copy : context_.history.dated_copies()) gathering_->add(copy);
   context_.runtime.after({}, lifetime_.guard([this] {
     const std::function<void(Gathering)> end_term = on_gathered_;  // It destroys this object.

@@ -119,7 +119,7 @@ void RecordCopier::read_next() {
     if (std::ranges::count(round_->keepers, worker) > 0)
       entry.serials_on[worker].insert(copy.serial());
   };
-  recall_.read(worker, take, [this](bool has_all) {
+  recall_.read(membership_[worker].record.address(), take, [this](bool has_all) {
     round_->has_failed |= !has_all;
     read_next();
   });

@@ -90,6 +90,8 @@ class StoreKeys {
   std::string witness() const { return folder_ + "witness"; }
   // It has an empty object for each revoked token, named by its digest.
   std::string revoked() const { return folder_ + "revoked/"; }
+  // It has copies of the latest changes to the records, in case etcd forgets them.
+  std::string records() const { return folder_ + "records/"; }
 
   std::string blobs() const { return folder_ + "blobs/"; }
   // What the keys of all the blob's uploads begin with.

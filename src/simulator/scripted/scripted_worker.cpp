@@ -47,6 +47,7 @@ ScriptedWorker::ScriptedWorker(Script& script, const std::string& name, const st
                          heartbeat.set_blob_changes(blobs_.changes());
                          heartbeat.set_free_bytes(1000 * kGigabyte);
                          heartbeat.set_volume(hash_text(options_.name));
+                         *heartbeat.mutable_library_mark() = mark_;
                        },
                        [this](const std::string& scene) { return blobs_.report(scene); },
                        [this](JobId job) { return report(job); },
@@ -68,6 +69,7 @@ void ScriptedWorker::apply(const pb::Plan& plan) {
   context_.cluster.number = static_cast<WorkerNumber>(plan.number());
   script_.running[number()] = this;
   if (plan.has_live_workers()) apply(plan.live_workers(), plan.since() == 0);
+  if (plan.has_library_mark()) mark_ = plan.library_mark();
   if (plan.has_job_list()) {
     for (const JobId job : jobs_.apply(plan.job_list()).closed) films_.erase(job);
   }

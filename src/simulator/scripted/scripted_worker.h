@@ -88,6 +88,7 @@ class ScriptedWorker {
   double units_due_ = 0;
   Instant last_second_;
   uint64_t reports_in_this_heartbeat_ = 0;
+  pb::LibraryMark mark_;
   Tally tally_;
   Lifetime lifetime_;
 };

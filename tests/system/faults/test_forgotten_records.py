@@ -1,6 +1,7 @@
 """What etcd forgets when it goes back in time comes back from the workers."""
 
 import base64
+import contextlib
 import json
 import pathlib
 import shutil
@@ -152,6 +153,33 @@ class Restored(RestoreTest):
         self.assertEqual(self.names(), names)
         self.await_status(resumed, lambda job: job["state"] == "running", "the job to go on")
         self.assertNotIn(expired, self.states())
+
+
+class OnlyTheStore(RestoreTest):
+    processors = 2
+
+    def test_a_name_and_a_finished_job_come_back_though_no_worker_has_its_disk(self):
+        store = self.folder / "store"
+        self.start_farm(2, store=store)
+        self.ferry("push", self.make_harbor("old", "10MB"), "--name", "harbor")
+        self.back_up()
+        self.ferry("push", self.make_harbor("new", "11MB"), "--name", "harbor")
+        job = self.detach("harbor", *SMALL)
+        self.ferry("wait", job, "-o", "before.exr")
+        names = self.names()
+        self.ferry("push", "new", "--name", "last-change")
+
+        def is_stored():
+            with contextlib.suppress(FileNotFoundError):
+                return any(b"names/last-change" in path.read_bytes() for path in store.glob("*/records/[!.]*"))
+
+        wait_until(is_stored, "the store's copy of the last change")
+        self.farm.destroy(*self.farm.processes("worker"))
+        self.restore()
+        self.await_recall()
+        self.assertEqual(self.names()["harbor"], names["harbor"])
+        self.ferry("wait", job, "-o", "after.exr")
+        self.assert_same_image("after.exr", "before.exr")
 
 
 class AbsentKeepers(RestoreTest):
