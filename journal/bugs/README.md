@@ -14,7 +14,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [In a bucket that has no conditional writes, a late write is undone only while the next leader lives](late-write-to-a-bucket-without-conditions.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [A user of an etcd member's machine can use up etcd's descriptors](local-user-reaches-etcds-own-ports.md)
-- [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
+- [After etcd has gone back in time, a farm acts on the old records if nothing within reach has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [After a rewind of etcd, a wrong clock can make a forgotten change undo a later one](wrong-clock-orders-two-histories.md)
@@ -113,7 +113,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [After a rewind of etcd, a sequence's own progress outweighed what people had done to it](progress-outweighs-a-forgotten-change.md)
 - [A queue of frames stopped the handover of last copies](queue-blocks-handover.md)
 - [On nearly full disks the sky of an accepted job was not repaired](queued-sky-is-not-repaired.md)
+- [What etcd had forgotten was lost with the workers, though a coordinator or the store could have kept it](records-die-with-the-workers.md)
 - [An acknowledged refinement lost its shot](refine-loses-its-shot.md)
+- [A worker whose mount was changed to a former copy of the store was still believed](remounted-worker-is-believed.md)
 - [`remove NAME --images` deleted the image of someone who had submitted a file](removal-takes-a-files-image.md)
 - [The removal of one name deleted the images of another](removal-takes-another-names-images.md)
 - [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)

@@ -8,7 +8,7 @@
 
 **Cause.** The copy has the marker too, and the location's text had not changed. The leader took a worker's word for its puts until the next hourly listing.
 
-**Fix.** The leader believes a worker's process only once it has found one of its objects for itself (`stored/put_check.h`), and does so again in each term and after each outage of the store. A worker whose object is not there is named, and others do its part. Having workers compare the probe was the other option: it would name an idle worker too, but a leader that cannot write, or an NFS client's cache, would then stop sound ones. A worker whose own mount is changed to a copy after it has been believed is still found only by the next listing.
+**Fix.** The leader believes a worker's process only once it has found one of its objects for itself (`stored/put_check.h`), and does so again in each term and after each outage of the store. A worker whose object is not there is named, and others do its part. Having workers compare the probe was the other option: it would name an idle worker too, but a leader that cannot write, or an NFS client's cache, would then stop sound ones. A worker whose own mount is changed to a copy after it has been believed was [another bug](remounted-worker-is-believed.md).
 
 **Test.** `simulator.MovedStore.WhatAWorkerPutsInAnotherCopyDoesNotCount`.
 

@@ -244,7 +244,7 @@ void Leader::take_packs(WorkerNumber worker, const pb::JobReport& report) {
   const std::string folder = context_.store.keys().image(report.job());
   for (const std::string& pack : report.packs()) {
     if (!pack.starts_with(folder) || !StoreKeys::pack_at(pack)) continue;
-    put_check_.check(worker, pack, [this, id = report.job(), pack](bool is_believed) {
+    put_check_.check(worker, pack, std::nullopt, [this, id = report.job(), pack](bool is_believed) {
       if (!is_believed) return;
       tell_job(id, [&](Job& job) {
         if (StoredImage* stored = job.image().in_store()) stored->add(pack);

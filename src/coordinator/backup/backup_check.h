@@ -11,6 +11,9 @@ namespace ferry {
 // The standby coordinators read it, and a few of the workers. A worker must find it whole, or a
 // standby if no worker is up, and no standby may miss it. Workers that miss it are overruled only
 // by a standby and as many workers that find it. A node that fails has no vote.
+//
+// Every worker first reads the probe. One whose store is ahead of the leader's reads the backup
+// too, and is never overruled.
 class BackupCheck {
  public:
   // It is given the reason why the backup did not pass, or an empty string.
@@ -26,10 +29,13 @@ class BackupCheck {
  private:
   struct Poll;
 
-  // These return the readers' names, by address.
-  std::map<Address, std::string> choose_workers();
-  std::map<Address, std::string> choose_standbys() const;
-  void ask(const ObjectStore::Entry& backup, Instant until, const Verdict& verdict);
+  using Readers = std::map<Address, std::string>;  // Their names.
+
+  void compare_probes(const std::function<void(Readers ahead)>& then);
+  Readers choose_workers();
+  Readers choose_standbys() const;
+  void ask(const ObjectStore::Entry& backup, const Readers& ahead, Instant until,
+           const Verdict& verdict);
   void conclude(const Poll& poll);
 
   LeaderContext& context_;

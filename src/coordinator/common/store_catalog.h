@@ -108,8 +108,10 @@ class StoreCatalog {
   bool is_too_slow_for_notices = false;  // That puts it out of reach too. See LastCopySearch.
   std::map<BlobId, uint64_t> arriving;   // The generations that workers have been told to put.
   bool wants_a_listing = false;
-  Instant last_page;           // When a listing last got on.
-  bool is_backing_up = false;  // Nothing is collected meanwhile.
+  bool has_missed_a_put = false;  // Of a worker that was believed. PutCheck clears it.
+  std::string probe;              // The last that the leader has sent.
+  Instant last_page;              // When a listing last got on.
+  bool is_backing_up = false;     // Nothing is collected meanwhile.
 
  private:
   bool is_unlisted(const Entry& entry) const {

@@ -29,6 +29,11 @@ void StoredImage::list_again() {
   list("");
 }
 
+bool StoredImage::confirm() {
+  if (listed_since_ < last_added_) list_again();
+  return listed_since_ >= last_added_;
+}
+
 void StoredImage::list(const std::string& after) {
   const auto hear = [this, after](const ObjectStore::Answer& page) {
     if (!page.ok())
@@ -47,6 +52,7 @@ void StoredImage::list(const std::string& after) {
 }
 
 void StoredImage::end_listing() {
+  context_.store.has_missed_a_put |= listed_since_ < last_added_ && !unlisted_.empty();
   listed_since_ = std::exchange(listing_, std::nullopt).value();
   is_presumed_whole_ = false;
   listed_at_ = context_.runtime.now();
@@ -56,7 +62,10 @@ void StoredImage::end_listing() {
 
 // A pack that is in doubt may have been put again, or the report may be older than the doubt.
 void StoredImage::add(const std::string& key) {
-  if (take(key)) note_change();
+  if (take(key)) {
+    last_added_ = context_.store.begin_look();
+    note_change();
+  }
   const auto doubt = context_.store.doubts().find(key);
   if (doubt != context_.store.doubts().end() && doubt->second.next_reading != Instant::max())
     doubt->second.next_reading = {};

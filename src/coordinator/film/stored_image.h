@@ -22,6 +22,9 @@ class StoredImage {
   // Does nothing while a listing is under way.
   void list_again();
 
+  // Whether a listing has shown every pack that a keeper has reported. If not, it sees to one.
+  bool confirm();
+
   bool has(uint32_t tile) const { return is_presumed_whole_ || packs_by_tile_[tile] != nullptr; }
   bool is_whole() const { return is_presumed_whole_ || tiles_stored_ == packs_by_tile_.size(); }
   size_t count_lacking() const { return packs_by_tile_.size() - tiles_stored_; }
@@ -49,6 +52,7 @@ class StoredImage {
   bool is_presumed_whole_;
   std::optional<StoreCatalog::Look> listing_;  // The one that is under way.
   StoreCatalog::Look listed_since_ = 0;        // The last that has ended.
+  StoreCatalog::Look last_added_ = 0;
   Instant listed_at_;
   std::set<std::string> packs_;
   std::set<std::string> unlisted_;  // Those that the listing under way has yet to show.

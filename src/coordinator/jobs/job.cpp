@@ -275,7 +275,9 @@ void Job::review_stored_image(StoredImage& stored) {
   stored.review(has_ended());
   if (!has_all_samples(record()) || is_saving_counts()) return;
   const bool ends = stored.is_whole() && !is_ending();
-  if (claim_check_.passes(context_.claim, context_.runtime.now(), ends) != ends) return;
+  const bool is_unconfirmed = ends && !stored.confirm();
+  if (claim_check_.passes(context_.claim, context_.runtime.now(), ends) != ends || is_unconfirmed)
+    return;
   if (ends) intend_ending(pb::JobRecord::DONE);
   if (context_.farm.set_vouched_for(intend(), stored.is_whole()) || ends) save();
 }

@@ -7,8 +7,9 @@ constexpr uint64_t kFewBlobs = 500;  // One page of a listing has them all.
 
 }  // namespace
 
-void PutCheck::check(WorkerNumber worker, const std::string& key, Verdict verdict) {
-  const Put put{key, worker, membership_[worker].record.session()};
+void PutCheck::check(WorkerNumber worker, const std::string& key, std::optional<uint64_t> volume,
+                     Verdict verdict) {
+  const Put put{key, worker, membership_[worker].record.session(), volume};
   if (writers_[worker].session != put.session) writers_[worker] = {put.session};
   if (is_believed(put)) return verdict(true);
   const std::string prefix = prefix_for(key);
@@ -30,14 +31,15 @@ void PutCheck::review(const std::function<size_t(JobId)>& tiles_lacking) {
     list(context_.store.keys().image(job));
   }
   // After an outage the leader may have been given a replica, and a worker not.
-  if (!context_.store.is_unseen_since_an_outage()) return;
-  for (auto& entry : writers_) entry.second.is_believed = false;
+  if (!context_.store.is_unseen_since_an_outage() && !context_.store.has_missed_a_put) return;
+  context_.store.has_missed_a_put = false;
+  for (auto& [worker, writer] : writers_) writer = {writer.session, false, 0, writer.first_miss};
 }
 
 bool PutCheck::is_believed(const Put& put) const {
   const auto writer = writers_.find(put.worker);
   return writer != writers_.end() && writer->second.session == put.session &&
-         writer->second.is_believed;
+         writer->second.is_believed && (!put.volume || put.volume == writer->second.volume);
 }
 
 // Workers share a listing wherever that is short.
@@ -96,6 +98,7 @@ void PutCheck::note(const Put& put, bool is_there) {
   if (put.session != membership_[put.worker].record.session()) return;
   Writer& writer = writers_.at(put.worker);
   writer.is_believed = is_there;
+  writer.volume = is_there ? put.volume.value_or(writer.volume) : 0;
   if (is_there) return writer.first_miss.reset();
   const Instant now = context_.runtime.now();
   if (!writer.first_miss) writer.first_miss = now;

@@ -9,6 +9,9 @@ namespace ferry {
 // worker's word that it has put something counts only once the leader has found one of that
 // process's objects for itself. A worker whose object is not there is taken to lack the store, and
 // is tried again ever less often.
+//
+// A mount can change under a process that is believed. So belief in its blobs holds only for the
+// volume on which one was found, and an image is listed before its job is done (StoredImage).
 class PutCheck {
  public:
   using Verdict = std::function<void(bool is_believed)>;
@@ -16,11 +19,12 @@ class PutCheck {
   PutCheck(LeaderContext& context, Membership& membership)
       : context_(context), membership_(membership) {}
 
-  // The worker says that it has put this object. The verdict may come before
-  // this returns. None comes if the key is already waiting for one.
-  void check(WorkerNumber worker, const std::string& key, Verdict verdict);
-  bool believes(WorkerNumber worker) const {
-    return is_believed({"", worker, membership_[worker].record.session()});
+  // The worker says that it has put this object, and for a blob on which volume. The verdict may
+  // come before this returns. None comes if the key is already waiting for one.
+  void check(WorkerNumber worker, const std::string& key, std::optional<uint64_t> volume,
+             Verdict verdict);
+  bool believes(WorkerNumber worker, uint64_t volume) const {
+    return is_believed({"", worker, membership_[worker].record.session(), volume});
   }
   // Call it once a tick, before the store may be listed. Packs are looked for once they have all
   // the tiles that their image lacks, or after a while.
@@ -30,12 +34,14 @@ class PutCheck {
   struct Writer {
     uint32_t session = 0;
     bool is_believed = false;
+    uint64_t volume = 0;
     std::optional<Instant> first_miss;
   };
   struct Put {
     std::string key;
     WorkerNumber worker = 0;
     uint32_t session = 0;
+    std::optional<uint64_t> volume;
 
     friend auto operator<=>(const Put&, const Put&) = default;
   };

@@ -34,7 +34,9 @@ void StoreFiller::review() {
   if (busy_lines_ == 0 || !context_.store.trouble.empty() ||
       context_.runtime.now() - last_check_ >= kMostSilence) {
     last_check_ = context_.runtime.now();
-    for (auto& [worker, line] : lines_) check(worker, line);
+    for (auto& [worker, line] : lines_) {
+      while (!line.unchecked.empty()) check(worker, line, line.unchecked.begin()->first);
+    }
   }
   auto next = lines_.upper_bound(last_let_in_);
   for (size_t left = lines_.size(); left > 0; --left, ++next) {
@@ -99,10 +101,10 @@ void StoreFiller::call(WorkerNumber worker, Line& line) {
 }
 
 // The lowest blob stands for them all.
-void StoreFiller::check(WorkerNumber worker, Line& line) {
-  if (line.unchecked.empty()) return;
-  const std::string key = context_.store.keys().of(std::ranges::min(line.unchecked));
-  auto take = [this, blobs = std::exchange(line.unchecked, {})](bool is_believed) {
+void StoreFiller::check(WorkerNumber worker, Line& line, uint64_t volume) {
+  std::vector<StoredBlob> unchecked = std::move(line.unchecked.extract(volume).mapped());
+  const std::string key = context_.store.keys().of(std::ranges::min(unchecked));
+  auto take = [this, blobs = std::move(unchecked)](bool is_believed) {
     StoreCatalog& store = context_.store;
     for (const StoredBlob& blob : blobs) {
       store.arriving.erase(blob.id);
@@ -112,7 +114,7 @@ void StoreFiller::check(WorkerNumber worker, Line& line) {
     }
   };
   if (line.session != membership_[worker].record.session()) return take(false);
-  put_check_.check(worker, key, lifetime_.guard(std::move(take)));
+  put_check_.check(worker, key, volume, lifetime_.guard(std::move(take)));
 }
 
 void StoreFiller::hear(WorkerNumber worker, const pb::Response& response) {
@@ -129,9 +131,12 @@ void StoreFiller::hear(WorkerNumber worker, const pb::Response& response) {
       continue;
     }
     if (line.unchecked.empty()) line.session = membership_[worker].record.session();
-    line.unchecked.push_back(blob);
+    line.unchecked[order.volume()].push_back(blob);
   }
-  if (put_check_.believes(worker)) check(worker, line);
+  for (const pb::StoreOrder& order : response.stored()) {
+    if (line.unchecked.contains(order.volume()) && put_check_.believes(worker, order.volume()))
+      check(worker, line, order.volume());
+  }
   const pb::StorePace& pace = response.store_pace();
   window_.hear(within(pace.prompt(), kMostLanesInAnAnswer),
                within(pace.late(), kMostLanesInAnAnswer), held_, context_.runtime.now());

@@ -29,7 +29,8 @@ class StoreFiller {
   struct Line {
     std::set<BlobId> ordered;
     std::deque<BlobId> waiting;
-    std::vector<StoredBlob> unchecked;  // It says that it has put these, in this session.
+    // It says that it has put these, in this session. They go by the volume that took them.
+    std::map<uint64_t, std::vector<StoredBlob>> unchecked;
     uint32_t session = 0;
     Instant next_call;
     uint32_t granted = 0;  // The lanes that the last call gave it.
@@ -41,7 +42,7 @@ class StoreFiller {
   uint32_t lanes_for(const Line& line) const;
   void call(WorkerNumber worker, Line& line);
   void hear(WorkerNumber worker, const pb::Response& response);
-  void check(WorkerNumber worker, Line& line);
+  void check(WorkerNumber worker, Line& line, uint64_t volume);
   void give_up(auto& ids);
 
   LeaderContext& context_;

@@ -1,6 +1,21 @@
 #include "coordinator/stored/store_probe.h"
 
 namespace ferry {
+namespace {
+
+// A probe has the lineage, and then pairs of a nonce and the number of a write, the latest first.
+constexpr size_t kProbeField = 17;  // With the space after it.
+constexpr size_t kProbeHead = 3 * kProbeField - 1;
+constexpr size_t kMostAncestors = 64;
+
+}  // namespace
+
+bool StoreProbe::is_ahead(std::string_view other, std::string_view own) {
+  if (other.size() < kProbeHead) return false;
+  const size_t found = own.find(other.substr(kProbeField, kProbeField));
+  return found == std::string_view::npos || own.substr(found + kProbeField, kProbeField - 1) <
+                                                other.substr(2 * kProbeField, kProbeField - 1);
+}
 
 void StoreProbe::note_move() {
   is_arriving_ = true;
@@ -34,16 +49,23 @@ void StoreProbe::review() {
 
 // A store whose probe is older than the last that it took has gone back, as in a failover.
 void StoreProbe::read_and_write() {
-  if (last_taken_ == 0) return write();
   const Runtime::Task go_on = lifetime_.guard([this, before = writes_] {
     if (writes_ == before) write();
   });
-  const auto hear = [this, go_on, next = writes_ + 1,
-                     least = text_for(last_taken_)](const ObjectStore::Answer& probe) {
+  const auto hear = [this, go_on, next = writes_ + 1, was_taken = last_taken_ != 0,
+                     least = head_for(last_taken_)](const ObjectStore::Answer& probe) {
     const std::string_view text = text_of(probe.bytes);
     if (probe.ok() || probe.status == ObjectStore::Status::kMissing) {
       read_before_ = max(read_before_, next);
-      if (text < least || text > text_for(writes_)) context_.store.note_outage();
+      const std::string_view head = text.substr(0, kProbeHead);
+      const bool is_own = head >= least && head <= head_for(writes_);
+      if (!is_own)
+        ancestors_ =
+            text.substr(min(text.size(), kProbeField - 1), 2 * kProbeField * kMostAncestors);
+      if (!is_own && was_taken) {
+        ++nonce_;
+        context_.store.note_outage();
+      }
     }
     go_on();
   };
@@ -51,7 +73,7 @@ void StoreProbe::read_and_write() {
   context_.runtime.after(kCostlyPeriod, go_on);
 }
 
-std::string StoreProbe::text_for(uint64_t write) const {
+std::string StoreProbe::head_for(uint64_t write) const {
   return fmt::format("{}{:016x} {:016x}", signature(), nonce_, write);
 }
 
@@ -63,7 +85,7 @@ void StoreProbe::write() {
     if (last_taken_ != 0 && read_before_ < number) context_.store.note_outage();
     last_taken_ = max(last_taken_, number);
   };
-  const std::string text = text_for(writes_);
+  const std::string& text = context_.store.probe = head_for(writes_) + ancestors_;
   context_.store.link().put(context_.store.keys().probe(),
                             std::make_shared<const Bytes>(text.begin(), text.end()),
                             lifetime_.guard(hear));

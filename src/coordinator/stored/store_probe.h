@@ -10,6 +10,9 @@ namespace ferry {
 // A location that the farm moves to may have the claim of a restore that was rehearsed there. That
 // is withdrawn if the probe beside it is this farm's own, and stays the same: the farm's objects
 // have then been copied over those of the other, which no longer runs.
+//
+// A probe also names the last probe of each earlier leader that its store has had. So a node that
+// finds another probe there can tell whether its own store has only fallen behind.
 class StoreProbe {
  public:
   // It is there from a move until the farm has found the new location its own.
@@ -20,6 +23,9 @@ class StoreProbe {
   StoreProbe(LeaderContext& context, const Election::Entries& entries)
       : context_(context), is_arriving_(entries.contains(kKey)) {}
 
+  // Whether a store with the probe `other` has had a write that one with `own` never had.
+  static bool is_ahead(std::string_view other, std::string_view own);
+
   void note_move();
   // Call it once the store is marked.
   void start();
@@ -27,7 +33,7 @@ class StoreProbe {
  private:
   void review();
   void read_and_write();
-  std::string text_for(uint64_t write) const;
+  std::string head_for(uint64_t write) const;
   void write();
   void look_at_the_other();
   std::string signature() const { return fmt::format("{:016x} ", context_.lineage()); }
@@ -36,8 +42,9 @@ class StoreProbe {
   bool is_arriving_;
   std::optional<Instant> own_since_;  // While a claim is in the way of its arrival.
   std::optional<Instant> last_review_;
-  bool has_failed_ = false;  // Since then.
-  const uint64_t nonce_ = context_.runtime.random();
+  bool has_failed_ = false;                     // Since then.
+  uint64_t nonce_ = context_.runtime.random();  // It changes if the store goes back.
+  std::string ancestors_;
   uint64_t writes_ = 0;
   uint64_t last_taken_ = 0;   // Of those.
   uint64_t read_before_ = 0;  // The last that a reading came before.

@@ -45,10 +45,17 @@ struct BackupReading : std::enable_shared_from_this<BackupReading> {
 
 void read_backup(Runtime& runtime, StoreLink& store, const pb::ReadBackup& request,
                  Endpoint::Respond respond) {
-  if (!StoreKeys::backup_at(request.key()) || request.bytes() < sizeof(BlobId))
-    return respond(error_response("that is not a backup"));
   if (!store.is_open() || request.store() != store.location())
     return respond(error_response("this node has yet to hear where the store is"));
+  if (request.key() == StoreKeys::around(request.key()).probe()) {
+    return store.get(request.key(), std::nullopt, [respond](const ObjectStore::Answer& probe) {
+      pb::Response response = error_response(probe.error);
+      response.set_data(std::string(text_of(probe.bytes).substr(0, kKilobyte)));
+      respond(std::move(response));
+    });
+  }
+  if (!StoreKeys::backup_at(request.key()) || request.bytes() < sizeof(BlobId))
+    return respond(error_response("that is not a backup"));
   std::make_shared<BackupReading>(runtime, store, request, std::move(respond))->read_from(0);
 }
 

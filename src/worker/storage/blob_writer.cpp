@@ -87,6 +87,9 @@ void BlobWriter::put_part(const Shared& upload, const std::shared_ptr<const Byte
       count_as_late();
       lanes_ = 0;
     }
+    if (answer.ok() && upload->part > 0 && answer.volume != upload->volume)
+      return finish(upload, "the store was mounted again meanwhile");
+    upload->volume = answer.volume;
     if (is_last || !answer.ok()) return finish(upload, answer.error);
     ++upload->part;
     read_part(upload);
@@ -121,6 +124,7 @@ void BlobWriter::answer() {
     *order.mutable_blob() = blob_ref(upload->blob.id, upload->blob.bytes);
     order.set_generation(upload->blob.generation);
     order.set_error(*upload->outcome);
+    order.set_volume(upload->volume);
   }
   *response.mutable_store_pace() = pace_;
   pace_.clear_prompt();

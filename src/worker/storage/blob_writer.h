@@ -23,6 +23,7 @@ class BlobWriter {
     StoredBlob blob;
     BlobHasher hasher;
     uint64_t part = 0;
+    uint64_t volume = 0;                 // That took its parts.
     std::optional<std::string> outcome;  // An error, or an empty string.
   };
   using Shared = std::shared_ptr<Upload>;
