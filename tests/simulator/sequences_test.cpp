@@ -4,6 +4,7 @@
 #include <gmock/gmock.h>
 #include <malloc.h>
 
+#include "shading/shot/shot_json.h"
 #include "simulator/calm_farm.h"
 #include "simulator/lighter.h"
 
@@ -166,6 +167,21 @@ TEST_F(FarmWithOnePlace, TakesTheRestOfASequenceWhoseFirstFrameFillsTheQueue) {
   EXPECT_TRUE(run_until([&] { return lighter.seen().sequence().sent() == 8; }, 10s))
       << lighter.describe();
   EXPECT_EQ(ask_about_the_farm().room().unfinished_jobs(), 1U);
+}
+
+TEST_F(FarmWithOnePlace, GivesItToNobodyBetweenTheFramesOfASequence) {
+  time_a_draft();
+  const Lighter& lighter = send({.key = "ann/walk", .frames = 12, .shot = tiny_shot});
+  ASSERT_TRUE(run_until([&] { return lighter.seen().job() != 0; }, 10s)) << lighter.describe();
+  pb::ApiRequest request;
+  pb::SubmitRequest& submit = *request.mutable_submit();
+  submit.set_request_key("bob/eager");
+  submit.set_artist("bob");
+  submit.set_scene(toy_scenes().front().index->id().hex());
+  submit.set_shot(shot_to_json(panning_shot(0, 2, 1)));
+  ask(request);  // It asks again as soon as it is refused.
+  request.mutable_job()->set_job(lighter.seen().job());
+  EXPECT_EQ(ask(request).job().state(), pb::JobInfo::DONE);
 }
 
 TEST_F(FarmWithOutputs, TakesLittleOfEtcdForTheShotsOfAPanAndWritesOnlyWhatChanged) {

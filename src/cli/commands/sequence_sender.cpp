@@ -61,15 +61,33 @@ size_t SequenceSender::furthest_behind() const {
   return std::ranges::min_element(sequences_, {}, &Sequence::next) - sequences_.begin();
 }
 
-// If one sequence cannot be completed, all are cancelled. The files that they have written stay.
-// But sequences that an earlier command had acknowledged owe nothing to a repeat that fails.
+// It brings that frame as the pass's next.
+pb::SubmitRequest SequenceSender::request_for(const Frame& frame, size_t pass) const {
+  const Sequence& own = sequences_[pass];
+  pb::SubmitRequest request = frame.request;
+  request.set_request_key(own.request_key);
+  pb::SequenceOrder& order = *request.mutable_sequence() = own.terms;
+  order.set_first(own.next);
+  order.add_shots()->swap(*request.mutable_shot());
+  return request;
+}
+
+// So that a last pass which the farm refuses costs no tracing of the first.
+void SequenceSender::check_later_passes(FarmClient& farm, const Source& source) const {
+  for (size_t pass = 1; pass < sequences_.size(); ++pass) {
+    const Frame first = source.read(pass, frames_.front());
+    pb::SubmitRequest request = request_for(first, pass);
+    request.mutable_sequence()->set_only_checks(true);
+    submit_job(farm, std::move(request), *first.images);
+  }
+}
+
+// If a frame cannot be sent, all the sequences are cancelled. The files that they have written
+// stay. But sequences that an earlier command had acknowledged owe nothing to a repeat that fails.
 void SequenceSender::cancel_all(FarmClient& farm) const {
-  const auto lacks_frames = [&](const Sequence& one) {
-    return one.sent() > 0 && one.sent() < frames_.size();
-  };
-  if (order_.may_be_a_retry() && std::ranges::none_of(sequences_, lacks_frames)) return;
   for (const Sequence& one : sequences_) {
-    if (one.sent() == 0 || one.info.state() >= pb::JobInfo::DONE) continue;
+    if (one.sent() == 0 || one.was_acknowledged_before || one.info.state() >= pb::JobInfo::DONE)
+      continue;
     pb::ApiRequest request;
     request.mutable_cancel()->set_job(one.info.job());
     if (farm.ask_once(request).has_job())
@@ -94,15 +112,25 @@ std::vector<uint32_t> SequenceSender::send(FarmClient& farm, const Source& sourc
   }
   std::vector<uint32_t> numbers;
   numbers.reserve(sequences_.size());
-  for (const Sequence& one : sequences_) numbers.push_back(one.info.job());
-  return numbers;
+  for (const Sequence& one : sequences_) {
+    if (!one.was_cut_short()) numbers.push_back(one.info.job());
+  }
+  const auto cut = std::ranges::find_if(sequences_, &Sequence::was_cut_short);
+  if (cut == sequences_.end()) return numbers;
+  for (const uint32_t number : numbers) print_note("Sequence {} is acknowledged.\n", number);
+  check_not_abandoned(cut->info);
+  throw Failure("sequence {} has ended without all its frames", cut->info.job());
 }
 
+// A pass that somebody cancels is left out from then on, and the others go on.
 void SequenceSender::send_all(FarmClient& farm, const Source& source) {
   for (int pushes = 1; sequences_[furthest_behind()].next < frames_.size();) {
-    if (const Sequence& own = sequences_[furthest_behind()]; own.sent() < frames_.size())
-      check_not_abandoned(own.info);
+    if (Sequence& own = sequences_[furthest_behind()]; own.was_cut_short()) {
+      own.next = static_cast<uint32_t>(frames_.size());
+      continue;
+    }
     try {
+      if (!has_begun()) check_later_passes(farm, source);
       send_some(farm, source, furthest_behind());
       pushes = 1;
       has_nothing_to_wait_for_ = false;
@@ -118,12 +146,9 @@ void SequenceSender::send_all(FarmClient& farm, const Source& source) {
 void SequenceSender::send_some(FarmClient& farm, const Source& source, size_t pass) {
   Sequence& own = sequences_[pass];
   const Frame first = source.read(pass, frames_[own.next]);
-  pb::SubmitRequest request = first.request;
-  request.set_request_key(own.request_key);
-  pb::SequenceOrder& order = *request.mutable_sequence() = own.terms;
-  order.set_first(own.next);
-  size_t bytes = request.shot().size();
-  order.add_shots()->swap(*request.mutable_shot());
+  pb::SubmitRequest request = request_for(first, pass);
+  pb::SequenceOrder& order = *request.mutable_sequence();
+  size_t bytes = order.shots(0).size();
   for (size_t next = own.next + 1;
        own.next > 0 && next < frames_.size() && bytes < kMostShotBytesInARequest &&
        source.has_the_same_scene(frames_[next]);
@@ -137,6 +162,9 @@ void SequenceSender::send_some(FarmClient& farm, const Source& source, size_t pa
   const uint32_t end = own.next + order.shots_size();
   own.info = submit_job(farm, std::move(request), *first.images);
   own.next = min(end, own.sent());
+  // The answer to the only frame of a sequence does not say which command sent that.
+  if (own.sent() == frames_.size() && (end < own.sent() || (is_new && order_.may_be_a_retry())))
+    own.was_acknowledged_before = true;
   if (is_new && own.sent() > 1) {
     print_note("Sequence {} has {} frames already. They are read again, and must be the same.\n",
                own.info.job(), own.sent());
@@ -156,11 +184,14 @@ bool SequenceSender::await_room(FarmClient& farm, const std::string& refusal) {
   for (auto one = sequences_.rbegin(); one != sequences_.rend(); ++one) {
     if (one->sent() == 0) continue;
     one->info = look_up_job(farm, one->info.job());
-    if (one->finished() == one->sent()) continue;
-    for (const uint32_t before = one->finished(); one->finished() == before;) {
-      check_not_abandoned(one->info);
-      one->info = await_news(farm, one->info);
+    const auto has_ended = [&] { return one->info.state() >= pb::JobInfo::DONE; };
+    if (one->was_cut_short() && one->next < frames_.size()) {
+      one->next = static_cast<uint32_t>(frames_.size());
+      return true;
     }
+    if (one->finished() == one->sent() || has_ended()) continue;
+    for (const uint32_t before = one->finished(); one->finished() == before && !has_ended();)
+      one->info = await_news(farm, one->info);
     return true;
   }
   if (has_nothing_to_wait_for_) return false;
