@@ -30,6 +30,14 @@ OWN_TAB = "render"
 DEFAULT_COLOR = (0.8, 0.8, 0.8)  # Blender's, for a surface with no material.
 RAYS = ("camera", "diffuse", "glossy", "transmission", "volume_scatter", "shadow")
 EXPORTED_WORLD_NODES = {"OUTPUT_WORLD", "BACKGROUND", "TEX_ENVIRONMENT", "MAPPING", "TEX_COORD", "REROUTE"}
+# The exporter only looks for those nodes, and takes them to be linked like this: a node's type, and the input that it feeds.
+EXPORTED_WORLD_LINKS = {
+    ("BACKGROUND", "OUTPUT_WORLD", "Surface"),
+    ("TEX_ENVIRONMENT", "BACKGROUND", "Color"),
+    ("MAPPING", "TEX_ENVIRONMENT", "Vector"),
+    ("TEX_COORD", "TEX_ENVIRONMENT", "Vector"),
+    ("TEX_COORD", "MAPPING", "Vector"),
+}
 # What Blender 4.5 writes as MaterialX with its meaning kept. journal/blender-add-on.md says how that was found.
 EXPORTED_NODES = {
     *("BSDF_DIFFUSE", "BSDF_GLASS", "BSDF_GLOSSY", "BSDF_METALLIC", "BSDF_PRINCIPLED", "BSDF_REFRACTION", "BSDF_SHEEN", "BSDF_TRANSLUCENT"),
@@ -56,6 +64,7 @@ LOST_CHOICES = {
 # Every rough surface becomes Blender's fullest GGX.
 EXPORTED_DISTRIBUTIONS = {"BSDF_REFRACTION": "GGX"} | dict.fromkeys(("BSDF_GLASS", "BSDF_GLOSSY", "BSDF_METALLIC", "BSDF_PRINCIPLED"), "MULTI_GGX")
 EXPORTED_COLOR_SPACES = {"sRGB", "Non-Color", "Linear Rec.709"}
+LINEAR_FORMATS = {"OPEN_EXR", "OPEN_EXR_MULTILAYER", "HDR"}
 PLAIN_TEXTURE_MAPPING = {"translation": (0, 0, 0), "rotation": (0, 0, 0), "scale": (1, 1, 1), "mapping_x": ("X",), "mapping_y": ("Y",), "mapping_z": ("Z",)}
 # The exporter writes these whether or not a view layer includes them.
 LAYER_FILTERS = {"use_sky": "environment", "use_solid": "surfaces", "use_strand": "curves", "use_volumes": "volumes"}
@@ -259,13 +268,14 @@ def _export(scene: Any, view_layer: Any, stage: pathlib.Path) -> None:
             generate_materialx_network=True,
             export_hair=True,
             use_instancing=True,
+            export_subdivision="TESSELLATE",
             export_cameras=False,
             export_textures_mode="NEW" if has_unsaved_images else "PRESERVE",
             relative_paths=False,
         )
     if outcome != {"FINISHED"} or not stage.exists():
         raise RuntimeError("Blender could not export the scene as USD")
-    _give_default_color(stage)
+    _correct_export(stage)
 
 
 @contextlib.contextmanager
@@ -294,13 +304,24 @@ def _muted_nodes_bypassed() -> Iterator[None]:
         yield
 
 
-def _give_default_color(file: pathlib.Path) -> None:
-    """All that has no material inherits it."""
+def _correct_export(file: pathlib.Path) -> None:
+    """All that has no material inherits the default colour. Cycles ignores a lamp's influences, so they go. So does the instance that
+    stands for a curve's surface, which refers to its own parent."""
     from pxr import Sdf
 
     layer = Sdf.Layer.FindOrOpen(str(file))
     for root in layer.rootPrims:
         Sdf.AttributeSpec(root, "primvars:displayColor", Sdf.ValueTypeNames.Color3fArray).default = [DEFAULT_COLOR]
+    waiting = list(layer.rootPrims)
+    while waiting:
+        prim = waiting.pop()
+        if any(not arc.assetPath and prim.path.HasPrefix(arc.primPath) for arc in prim.referenceList.prependedItems):
+            del prim.nameParent.nameChildren[prim.name]
+            continue
+        waiting += prim.nameChildren
+        if prim.typeName.endswith("Light"):
+            for influence in filter(None, map(prim.attributes.get, ("inputs:diffuse", "inputs:specular"))):
+                prim.RemoveProperty(influence)
     layer.Save()
 
 
@@ -351,8 +372,11 @@ def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
     lens = scene.camera.data
     if lens.type == "PERSP" and lens.dof.use_dof and (lens.dof.aperture_blades >= 3 or lens.dof.aperture_ratio != 1):
         yield "camera", f"the blades or the ratio of the aperture of {scene.camera.name}"
-    things = _things_in(depsgraph)
-    for thing in things:
+    if lens.type == "ORTHO" and lens.dof.use_dof:
+        yield "camera", f"the depth of field of {scene.camera.name}, which is orthographic"
+    curves = (one.parent for one in depsgraph.object_instances if one.parent and one.parent.type == "CURVE" and one.object.original == one.parent.original)
+    yield from (("geometry", f"the surface of the curve {name}, unless it is converted to a mesh") for name in dict.fromkeys(curve.name for curve in curves))
+    for thing in _things_in(depsgraph):
         if thing.light_linking.receiver_collection or thing.light_linking.blocker_collection:
             yield "lights", f"the links of {thing.name}"
         if thing.type == "LIGHT":
@@ -361,12 +385,23 @@ def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
             yield "visibility", f"the ray visibility, holdout or shadow catching of {thing.name}"
     for material, uv_maps in _materials_in(depsgraph).items():
         yield from ((kind, f"the {what} the material {material.name}") for kind, what in dict.fromkeys(_omissions_of_material(material, uv_maps)))
-    links = [link for link in _links_of(scene.world) if not link.to_node.mute]
-    yield from (("lights", f"the zero that the world's muted node {link.from_node.name} gives") for link in links if _gives_zero(link))
+    yield from (("lights", what) for what in _omissions_of_world(scene.world))
+
+
+def _omissions_of_world(world: Any) -> Iterator[str]:
+    links = [link for link in _links_of(world) if not link.to_node.mute]
+    yield from (f"the zero that the world's muted node {link.from_node.name} gives" for link in links if _gives_zero(link))
     for output in dict.fromkeys(filter(None, (_source_of(link.to_socket) for link in links))):
-        yield from (("lights", f"the world's {what}") for what in _omissions_of_sky(output))
-    if (seen := getattr(scene.world, "cycles_visibility", None)) and not all(getattr(seen, ray, True) for ray in (*RAYS, "scatter")):
-        yield "lights", "the world's ray visibility"
+        yield from (f"the world's {what}" for what in _omissions_of_sky(output))
+    for link in links:
+        source, reader = next(_outputs_feeding(link.to_socket), None), link.to_node
+        are_exported = source and {source.node.type, reader.type} <= EXPORTED_WORLD_NODES - {"REROUTE"}
+        if source and are_exported and (source.node.type, reader.type, link.to_socket.name) not in EXPORTED_WORLD_LINKS:
+            yield f"the world's link from {source.node.name} to the {link.to_socket.name} of {reader.name}"
+    if links and world.node_tree.get_output_node("CYCLES") != world.node_tree.get_output_node("ALL"):
+        yield "the world's output for Cycles alone"
+    if (seen := getattr(world, "cycles_visibility", None)) and not all(getattr(seen, ray, True) for ray in (*RAYS, "scatter")):
+        yield "the world's ray visibility"
 
 
 def _materials_in(depsgraph: Any) -> dict[Any, set[str]]:
@@ -398,7 +433,7 @@ def _omissions_of_sky(output: Any) -> Iterator[str]:
         elif not _source_of(node.inputs["Vector"]):
             yield f"fixed vector of the node {node.name}"
     else:
-        yield from (f"{setting} of the node {node.name}" for setting in _lost_settings_of(output, set()))
+        yield from (f"{setting} of the node {node.name}" for setting in _lost_settings_of(output, set(), []))
 
 
 def _omissions_of_material(material: Any, uv_maps: set[str]) -> Iterator[tuple[str, str]]:
@@ -410,7 +445,8 @@ def _omissions_of_material(material: Any, uv_maps: set[str]) -> Iterator[tuple[s
     for kind, name in (("volumes", "Volume"), ("materials", "Displacement")):
         if any(_outputs_feeding(end.inputs[name])):
             yield kind, f"{name.lower()} of"
-    for output in _outputs_feeding(end.inputs["Surface"]):
+    used = list(_outputs_feeding(end.inputs["Surface"]))
+    for output in used:
         node = output.node
         if node.type == "HOLDOUT":
             yield "visibility", "holdout in"
@@ -419,17 +455,17 @@ def _omissions_of_material(material: Any, uv_maps: set[str]) -> Iterator[tuple[s
         elif output.name not in EXPORTED_OUTPUTS.get(node.type, {output.name}):
             yield "materials", f"output {output.name} of the node {node.name} in"
         else:
-            yield from (("materials", f"{setting} of the node {node.name} in") for setting in _lost_settings_of(output, uv_maps))
+            yield from (("materials", f"{setting} of the node {node.name} in") for setting in _lost_settings_of(output, uv_maps, used))
 
 
-def _lost_settings_of(output: Any, uv_maps: set[str]) -> Iterator[str]:
-    """Those that change this output, in a node that is exported."""
+def _lost_settings_of(output: Any, uv_maps: set[str], used: list[Any]) -> Iterator[str]:
+    """Those that change this output, in a node that is exported. `used` has all the outputs that feed the surface."""
     node = output.node
     yield from (f"choice {getattr(node, key)}" for key, lost in LOST_CHOICES.get(node.type, {}).items() if getattr(node, key) in lost)
     if node.type in EXPORTED_DISTRIBUTIONS:
         yield from (f"choice {choice}" for choice in _lost_choices_of_bsdf(node))
     elif node.type in ("TEX_IMAGE", "TEX_ENVIRONMENT"):
-        yield from _lost_settings_of_image(output)
+        yield from _lost_settings_of_image(output, used)
     elif node.type == "MIX" and node.data_type == "RGBA" and node.blend_type != "MIX":
         yield f"choice {node.blend_type}"
     elif node.type == "MAP_RANGE" and node.clamp and _may_fall(node):
@@ -453,23 +489,33 @@ def _lost_choices_of_bsdf(node: Any) -> Iterator[str]:
         yield node.subsurface_method
 
 
-def _lost_settings_of_image(output: Any) -> Iterator[str]:
+def _lost_settings_of_image(output: Any, used: list[Any]) -> Iterator[str]:
     node, image = output.node, output.node.image
     if any(tuple(getattr(node.texture_mapping, key)) != plain for key, plain in PLAIN_TEXTURE_MAPPING.items()):
         yield "texture mapping"
     if not image:
         return
+    if image.source in ("SEQUENCE", "MOVIE"):
+        yield f"frame of the {image.source.lower()}"
     space = image.colorspace_settings
     if output.name == "Alpha":
         if image.alpha_mode == "NONE" and _has_holes(image):
             yield "alpha mode None"
-    elif space.name not in EXPORTED_COLOR_SPACES:
+    elif _loses_its_color_space(node):
         yield f"colour space {space.name}"
-    elif node.type == "TEX_IMAGE" and not node.outputs["Alpha"].is_linked and not space.is_data:
+    elif node.type == "TEX_IMAGE" and node.outputs["Alpha"] not in used and not space.is_data:
         # Cycles then multiplies the colour by the alpha, unless the file has done so.
         is_kept = image.alpha_mode in ("NONE", "CHANNEL_PACKED") or (image.alpha_mode == "PREMUL" and image.is_float)
         if not is_kept and _has_holes(image):
             yield "darkening by the unused alpha"
+
+
+def _loses_its_color_space(node: Any) -> bool:
+    """A file of linear light is never decoded. A sky's colour space is not written, so any other is always decoded."""
+    image, space = node.image, node.image.colorspace_settings.name
+    if space == "sRGB":
+        return bool(image.is_float and image.file_format in LINEAR_FORMATS)
+    return space not in EXPORTED_COLOR_SPACES or (node.type == "TEX_ENVIRONMENT" and (not image.is_float or image.file_format == "PNG"))
 
 
 def _has_holes(image: Any) -> bool:
@@ -548,6 +594,13 @@ def _omissions_of_lamp(thing: Any) -> Iterator[str]:
         yield "ray visibility"
     if getattr(thing.data, "spread", math.pi) < math.pi - 1e-3:
         yield "spread"
+    scales = [abs(scale) for scale in thing.matrix_world.to_scale()]
+    if thing.data.type == "SPOT" and not math.isclose(min(scales), max(scales), rel_tol=1e-2):
+        yield "uneven scale"
+    if thing.data.use_nodes and thing.data.node_tree:
+        end = thing.data.node_tree.get_output_node("CYCLES")
+        if not (end and _source_of(end.inputs["Surface"])):
+            yield "muted or unconnected emission"
     if not thing.data.use_shadow:
         yield "lack of shadows"
     if thing.data.type == "AREA" and getattr(getattr(thing.data, "cycles", None), "is_portal", False):

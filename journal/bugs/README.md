@@ -11,6 +11,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
+- [A command that stops between a frame's two files leaves a new deep image beside an old flat one](deep-file-is-replaced-before-the-flat.md)
 - [In a bucket that has no conditional writes, a late write is undone only while the next leader lives](late-write-to-a-bucket-without-conditions.md)
 - [A sequence waits for ever for a later frame that the farm could never hold](later-frame-that-cannot-fit-waits-for-ever.md)
 - [A user of an etcd member's machine can use up etcd's descriptors](local-user-reaches-etcds-own-ports.md)
@@ -180,6 +181,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
 - [Blender's add-on ignored the film's exposure, and some settings of nodes](blender-add-on-drops-secondary-settings.md)
 - [Blender's add-on rendered some everyday scenes wrongly, with no word](blender-add-on-drops-settings.md)
+- [Blender's add-on drew more things otherwise than Cycles, with no word](blender-add-on-misreads-graphs-and-settings.md)
 - [Brushed metal from Blender was brushed across, and turned the wrong way](blender-anisotropy-turned.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
 - [Blender's add-on ignored what was muted in the world](blender-ignores-what-is-muted-in-the-world.md)
@@ -748,6 +750,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A bad upload was answered as a fault of the farm](bad-upload-blames-the-farm.md)
 - [A bake did not bound its tables, or a glTF file's JSON](bake-tables-unbounded.md)
 - [`--frames` of a bake is refused even where its pose is the one that is meant](baked-frame-is-refused.md)
+- [Blender's add-on failed on any curve with a bevel, with USD's "Cycle detected"](blender-cannot-render-a-bevelled-curve.md)
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)

@@ -26,4 +26,4 @@ Two other ways lost. To refuse that job's status until it has copies would hide 
 
 **Cost.** After an election in mid-frame, clients wait until the counts are recorded. If a keeper has gone too they wait for its tiles to be copied, for 5 s at most. The workers trace meanwhile.
 
-**Attempts to break it.** An independent tester killed the leader and a worker together 10 times, on real farms of three and four workers with a paused job and six more. No job's progress fell, and the farm answered in 1.7 to 2.1 s, against 1.5 to 1.9 s before the fix. etcd was not taken back in time.
+**Attempts to break it.** An independent tester killed the leader and a worker together 10 times, on real farms of three and four workers with a paused job and six more. No job's progress fell, and the farm answered in 1.7 to 2.1 s, against 1.5 to 1.9 s before the fix. etcd was not taken back in time. Another tester put etcd back on a real farm of two workers and kept one down, so that nobody could take a copy. The job's progress and least count never fell, and its forgotten pause came back.

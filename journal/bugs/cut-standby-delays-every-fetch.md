@@ -22,4 +22,4 @@ The second cuts both gateways off. Without the fix it failed after 820 s, for wh
 
 **Attempts to break it.** The figures for images are those of the tester who found it. Those for `verify` are the author's. A gateway needs some seconds to notice a cut, and commands are slow until then.
 Another tester cut the standby off from three workers, on a busy machine (one run each). The first `wait -o` took 17 s. After that it took 0.1 s, and `verify` took 1.0 s, as with no cut.
-With the standby cut off from two workers and the leader's gateway from the third, `wait -o` took 1.7 s, but `verify` took 27 s. Every flat and deep image was exact.
+With the standby cut off from two workers and the leader's gateway from the third, `wait -o` took 1.7 s, but `verify` took 27 s. Every flat and deep image was exact. Another tester cut one worker of four off from the gateways: `verify` took 1.1 s, against 0.7 s with no cut.

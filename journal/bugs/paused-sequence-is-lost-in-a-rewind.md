@@ -15,4 +15,4 @@ A sequence whose reels pass its share still comes back, but its last frames then
 
 **Cost.** Every 2,000 jobs, a write for each unfinished sequence and each of its reels, made while etcd is idle.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester put etcd back four times under sequences, with all workers up, and each came back. None had been paused for long.

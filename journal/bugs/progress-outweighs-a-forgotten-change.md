@@ -17,4 +17,4 @@ Jobs avoid this by not copying their progress. That was the first idea here too,
 
 **Cost.** None.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found that a forgotten completion, cancel, pause and priority each came back after a rewind with all workers up. Keepers that return late were not tried again.

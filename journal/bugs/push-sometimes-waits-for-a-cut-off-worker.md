@@ -21,4 +21,4 @@ The leader reviews its chores as soon as it hears of a silence.
 
 **Attempts to break it.** A tester cut nine links in mid-push, and all 27 pushes ended within 19 s. The same tester found that the first version of this fix slowed pushes on a link of 900 kbit/s by half
 (`core/push_over_a_slow_link_sends_its_blobs_twice`). It counted only its own queue, so a ping waited over 5 s behind the kernel's, and chunks that were arriving were sent again.
-`net.TcpTransportTest.IsSendingUntilThePeersMachineHasEverything` covers that. See also [the tests that depend on the clock](../tests-that-depend-on-the-clock.md).
+`net.TcpTransportTest.IsSendingUntilThePeersMachineHasEverything` covers that. See also [the tests that depend on the clock](../tests-that-depend-on-the-clock.md). Another tester ran the slow link's script on the second version: the link carried 15 MB for a scene of 12 MB, as it does in 0.3.0.

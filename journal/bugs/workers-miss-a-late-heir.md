@@ -16,4 +16,4 @@ Three tests demanded that all go at once: `Departures.NoWorkerWaitsIfItGoesAlone
 **Cost.** Stopping all the workers of such a farm by SIGTERM, as `systemctl stop` does, takes their notice. So does restarting its only worker. `farm down`, SIGINT and a second signal do not wait.
 If no worker comes within the notice, the last copies stay on the leaving disks, since there is no other disk.
 
-**Attempts to break it.** None yet by anyone but its author.
+**Attempts to break it.** An independent tester ran `farm up` 3 s into the notice of all workers, and got a whole farm that still had its scene. Nothing else was tried.

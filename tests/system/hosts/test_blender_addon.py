@@ -313,6 +313,87 @@ class Addon(FarmTest):
         self.assertIn("muted node Math", said)
         self.assertIn("fixed vector of the node Mapping", said)
 
+    def test_a_world_that_is_linked_in_another_way_is_named(self):
+        said = self.sky("""
+            import ferry_render
+
+            def tell(name):
+                print(f"{name}: {[what for _, what in ferry_render._omissions_of(bpy.context.evaluated_depsgraph_get())]}")
+
+            bend = tree.nodes.new("NodeReroute")
+            tree.links.new(mapping.outputs[0], bend.inputs[0])
+            tree.links.new(bend.outputs[0], image.inputs[0])
+            tell("plain")
+            second, end = tree.nodes.new("ShaderNodeMapping"), tree.nodes.new("ShaderNodeOutputWorld")
+            second.name, end.target, image.image.colorspace_settings.name = "second", "CYCLES", "Non-Color"
+            for output, reader in ((bend, second.inputs[0]), (second, image.inputs[0]), (image, background.inputs["Strength"]), (background, end.inputs[0])):
+                tree.links.new(output.outputs[0], reader)
+            tell("odd")
+            """)
+        self.assertIn("plain: []", said)
+        for mention in ("from Mapping to the Vector of second", "to the Strength of Background", "output for Cycles alone", "colour space Non-Color"):
+            self.assertIn(mention, said)
+
+    def test_lost_settings_of_lamps_images_and_cameras_are_named(self):
+        said = self.blender("""
+            import ferry_render
+            bpy.data.objects["Spot"].scale.x, bpy.data.objects["Area"].scale.x = 2, 2
+            for name in ("Point", "Sun"):
+                bpy.data.lights[name].use_nodes = True
+            bpy.data.lights["Point"].node_tree.nodes["Emission"].mute = True
+            scene.camera.data.type, scene.camera.data.dof.use_dof = "ORTHO", True
+            tree = bpy.data.objects["Suzanne"].data.materials[0].node_tree
+
+            def add(name, reader, file, **how):
+                made = bpy.data.images.new(name, 2, 2, **how)
+                made.pixels, made.file_format = (1, 1, 1, 0.5) * 4, file
+                made.save(filepath=f"{name}.0001")
+                node = tree.nodes.new("ShaderNodeTexImage")
+                node.name, node.image = name, bpy.data.images.load(os.path.abspath(f"{name}.0001"))
+                tree.links.new(node.outputs[0], tree.nodes["Principled BSDF"].inputs[reader])
+                return node
+
+            add("film", "Base Color", "PNG").image.source = "SEQUENCE"
+            add("decoded", "Coat Tint", "OPEN_EXR", float_buffer=True).image.colorspace_settings.name = "sRGB"
+            tree.links.new(add("holes", "Sheen Tint", "PNG", alpha=True).outputs["Alpha"], tree.nodes.new("ShaderNodeMath").inputs[0])
+            for _, omission in ferry_render._omissions_of(bpy.context.evaluated_depsgraph_get()):
+                print(f"omitted {omission}")
+            """)
+        mentions = ("scale of Spot", "emission of Point", "depth of field", "sequence of the node film", "sRGB of the node decoded", "alpha of the node holes")
+        for mention in mentions:
+            self.assertIn(mention, said)
+        self.assertEqual(said.count("omitted "), len(mentions), said)
+
+    def test_levels_of_subdivision_count_and_a_lamps_influences_do_not(self):
+        self.blender("""
+            scene.ferry.samples = 2
+            smooth = bpy.data.objects["Suzanne"].modifiers["smooth"]
+            smooth.show_render = False
+            render("bare")
+            smooth.show_render, scene.render.use_simplify, scene.render.simplify_subdivision_render = True, True, 0
+            render("simplified")
+            scene.render.use_simplify, smooth.render_levels = False, 0
+            bpy.data.lights["Sun"].diffuse_factor = bpy.data.lights["Point"].specular_factor = 0.2
+            render("coarse")
+            """)
+        for name in ("simplified", "coarse"):
+            numpy.testing.assert_array_equal(*(read_exr(self.folder / f"{one}.exr").rgb for one in (name, "bare")), name)
+
+    def test_a_curve_with_a_surface_is_refused_until_it_is_allowed(self):
+        said = self.blender("""
+            bpy.ops.curve.primitive_bezier_curve_add(location=(0, 0, 2))
+            bpy.context.object.name, bpy.context.object.data.bevel_depth = "pipe", 0.2
+            try:
+                render("refused")
+            except RuntimeError as error:
+                print(error)
+            scene.ferry.samples, scene.ferry.allow = 2, "geometry"
+            render("allowed")
+            """)
+        self.assertIn("the surface of the curve pipe, unless it is converted to a mesh. To render without it, allow geometry", said)
+        self.assertFalse((self.folder / "refused.exr").exists())
+        self.assertGreater(read_exr(self.folder / "allowed.exr").rgb.mean(), 0)
+
     def test_a_windows_render_shows_previews_and_a_stop_cancels_its_job(self):
         """The wheel has no window, so a thread and an engine's other methods stand in for those of one."""
         self.blender("""

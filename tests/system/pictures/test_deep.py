@@ -3,6 +3,7 @@
 import base64
 import json
 import re
+import time
 import urllib.error
 
 import numpy
@@ -51,6 +52,18 @@ class OneMachine(DeepTest):
         deep = self.deep(card_before_a_wall(), **FRONT, objects=[{"name": "card", "holdout": True}])
         self.assertEqual((deep.counts[20, 20], deep.alpha_before(9).max()), (0, 0))
         assert_flattens_to_alpha(self.folder / "out.exr")
+
+    def test_a_render_that_is_stopped_once_it_has_replaced_the_deep_file_has_replaced_both(self):
+        self.wheel_python("denoiser")
+        files = [self.write(name, "old") for name in ("out.exr", "out.deep.exr")]
+        render = self.start("render", self.write("smoke.pbrt", SMOKE), "--spp", 1, "--aovs", "deep", "--denoise", "-o", "out.exr")
+        while files[1].read_bytes() == b"old" and render.poll() is None:
+            time.sleep(0.01)
+        render.terminate()
+        render.wait()
+        self.assertNotEqual(files[1].read_bytes(), b"old")
+        with self.known_bug("deep-file-is-replaced-before-the-flat", needs_a_race=True):
+            self.assertNotEqual(files[0].read_bytes(), b"old")
 
     def test_smoke_thickens_by_beers_law_in_a_limited_number_of_tidy_samples(self):
         deep = self.deep(self.write("smoke.pbrt", SMOKE), "--spp", 512)
