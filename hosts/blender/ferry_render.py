@@ -30,14 +30,8 @@ OWN_TAB = "render"
 DEFAULT_COLOR = (0.8, 0.8, 0.8)  # Blender's, for a surface with no material.
 RAYS = ("camera", "diffuse", "glossy", "transmission", "volume_scatter", "shadow")
 EXPORTED_WORLD_NODES = {"OUTPUT_WORLD", "BACKGROUND", "TEX_ENVIRONMENT", "MAPPING", "TEX_COORD", "REROUTE"}
-# The exporter only looks for those nodes, and takes them to be linked like this: a node's type, and the input that it feeds.
-EXPORTED_WORLD_LINKS = {
-    ("BACKGROUND", "OUTPUT_WORLD", "Surface"),
-    ("TEX_ENVIRONMENT", "BACKGROUND", "Color"),
-    ("MAPPING", "TEX_ENVIRONMENT", "Vector"),
-    ("TEX_COORD", "TEX_ENVIRONMENT", "Vector"),
-    ("TEX_COORD", "MAPPING", "Vector"),
-}
+# The exporter only looks for those nodes. It takes a world to be this chain, which may lack its Mapping.
+WORLD_CHAIN = {("TEX_COORD", "MAPPING"), ("MAPPING", "TEX_ENVIRONMENT"), ("TEX_COORD", "TEX_ENVIRONMENT"), ("TEX_ENVIRONMENT", "BACKGROUND"), ("BACKGROUND", "OUTPUT_WORLD")}
 # What Blender 4.5 writes as MaterialX with its meaning kept. journal/blender-add-on.md says how that was found.
 EXPORTED_NODES = {
     *("BSDF_DIFFUSE", "BSDF_GLASS", "BSDF_GLOSSY", "BSDF_METALLIC", "BSDF_PRINCIPLED", "BSDF_REFRACTION", "BSDF_SHEEN", "BSDF_TRANSLUCENT"),
@@ -357,23 +351,20 @@ def _camera_of(scene: Any) -> dict[str, Any]:
 
 def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
     """What would be missing from the picture without a word, each with the kind that allows that."""
-    scene = depsgraph.scene
-    if scene.render.use_motion_blur:
-        yield "motion", "motion blur"
-    if depsgraph.view_layer.material_override:
-        yield "materials", "the view layer's material override"
-    if depsgraph.view_layer.world_override:
-        yield "lights", "the view layer's world override"
-    yield from (("visibility", f"the view layer's leaving out of {what}") for key, what in LAYER_FILTERS.items() if not getattr(depsgraph.view_layer, key))
-    if scene.render.film_transparent and getattr(getattr(scene, "cycles", None), "film_transparent_glass", False):
-        yield "visibility", "the film's transparent glass"
-    if getattr(getattr(scene, "cycles", None), "sample_clamp_direct", 0) > 0:
-        yield "lights", "Cycles' clamp on direct light"
-    lens = scene.camera.data
-    if lens.type == "PERSP" and lens.dof.use_dof and (lens.dof.aperture_blades >= 3 or lens.dof.aperture_ratio != 1):
-        yield "camera", f"the blades or the ratio of the aperture of {scene.camera.name}"
-    if lens.type == "ORTHO" and lens.dof.use_dof:
-        yield "camera", f"the depth of field of {scene.camera.name}, which is orthographic"
+    scene, layer = depsgraph.scene, depsgraph.view_layer
+    cycles, lens = getattr(scene, "cycles", None), scene.camera.data
+    blur = lens.dof.use_dof and lens.type
+    settings = (
+        (scene.render.use_motion_blur, "motion", "motion blur"),
+        (layer.material_override, "materials", "the view layer's material override"),
+        (layer.world_override, "lights", "the view layer's world override"),
+        *((not getattr(layer, key), "visibility", f"the view layer's leaving out of {what}") for key, what in LAYER_FILTERS.items()),
+        (scene.render.film_transparent and cycles and cycles.film_transparent_glass, "visibility", "the film's transparent glass"),
+        (cycles and cycles.sample_clamp_direct > 0, "lights", "Cycles' clamp on direct light"),
+        (blur == "PERSP" and (lens.dof.aperture_blades >= 3 or lens.dof.aperture_ratio != 1), "camera", f"the blades or the ratio of the aperture of {scene.camera.name}"),
+        (blur == "ORTHO", "camera", f"the depth of field of {scene.camera.name}, which is orthographic"),
+    )
+    yield from ((kind, what) for is_set, kind, what in settings if is_set)
     curves = (one.parent for one in depsgraph.object_instances if one.parent and one.parent.type == "CURVE" and one.object.original == one.parent.original)
     yield from (("geometry", f"the surface of the curve {name}, unless it is converted to a mesh") for name in dict.fromkeys(curve.name for curve in curves))
     for thing in _things_in(depsgraph):
@@ -381,7 +372,7 @@ def _omissions_of(depsgraph: Any) -> Iterator[tuple[str, str]]:
             yield "lights", f"the links of {thing.name}"
         if thing.type == "LIGHT":
             yield from (("lights", f"the {what} of {thing.name}") for what in _omissions_of_lamp(thing))
-        elif _is_set_apart(thing, depsgraph.view_layer):
+        elif _is_set_apart(thing, layer):
             yield "visibility", f"the ray visibility, holdout or shadow catching of {thing.name}"
     for material, uv_maps in _materials_in(depsgraph).items():
         yield from ((kind, f"the {what} the material {material.name}") for kind, what in dict.fromkeys(_omissions_of_material(material, uv_maps)))
@@ -395,8 +386,8 @@ def _omissions_of_world(world: Any) -> Iterator[str]:
         yield from (f"the world's {what}" for what in _omissions_of_sky(output))
     for link in links:
         source, reader = next(_outputs_feeding(link.to_socket), None), link.to_node
-        are_exported = source and {source.node.type, reader.type} <= EXPORTED_WORLD_NODES - {"REROUTE"}
-        if source and are_exported and (source.node.type, reader.type, link.to_socket.name) not in EXPORTED_WORLD_LINKS:
+        pair = (source.node.type if source else "", reader.type)
+        if source and set(pair) <= EXPORTED_WORLD_NODES - {"REROUTE"} and (pair not in WORLD_CHAIN or link.to_socket != reader.inputs[0]):
             yield f"the world's link from {source.node.name} to the {link.to_socket.name} of {reader.name}"
     if links and world.node_tree.get_output_node("CYCLES") != world.node_tree.get_output_node("ALL"):
         yield "the world's output for Cycles alone"
@@ -590,22 +581,18 @@ def _is_set_apart(thing: Any, view_layer: Any) -> bool:
 
 
 def _omissions_of_lamp(thing: Any) -> Iterator[str]:
-    if not all(getattr(thing, f"visible_{ray}") for ray in RAYS if ray not in ("camera", "shadow")):
-        yield "ray visibility"
-    if getattr(thing.data, "spread", math.pi) < math.pi - 1e-3:
-        yield "spread"
-    scales = [abs(scale) for scale in thing.matrix_world.to_scale()]
-    if thing.data.type == "SPOT" and not math.isclose(min(scales), max(scales), rel_tol=1e-2):
-        yield "uneven scale"
-    if thing.data.use_nodes and thing.data.node_tree:
-        end = thing.data.node_tree.get_output_node("CYCLES")
-        if not (end and _source_of(end.inputs["Surface"])):
-            yield "muted or unconnected emission"
-    if not thing.data.use_shadow:
-        yield "lack of shadows"
-    if thing.data.type == "AREA" and getattr(getattr(thing.data, "cycles", None), "is_portal", False):
-        yield "portal"
-    for node in (link.from_node for link in _links_of(thing.data)):
+    lamp, scales = thing.data, [abs(scale) for scale in thing.matrix_world.to_scale()]
+    end = lamp.node_tree.get_output_node("CYCLES") if lamp.use_nodes else None
+    settings = {
+        "ray visibility": not all(getattr(thing, f"visible_{ray}") for ray in RAYS if ray not in ("camera", "shadow")),
+        "spread": getattr(lamp, "spread", math.pi) < math.pi - 1e-3,
+        "uneven scale": lamp.type == "SPOT" and not math.isclose(min(scales), max(scales), rel_tol=1e-2),
+        "muted or unconnected emission": lamp.use_nodes and not (end and _source_of(end.inputs["Surface"])),
+        "lack of shadows": not lamp.use_shadow,
+        "portal": lamp.type == "AREA" and getattr(getattr(lamp, "cycles", None), "is_portal", False),
+    }
+    yield from (what for what, is_set in settings.items() if is_set)
+    for node in (link.from_node for link in _links_of(lamp)):
         if node.type != "EMISSION" or (*node.inputs["Color"].default_value[:3], node.inputs["Strength"].default_value) != (1, 1, 1, 1):
             yield f"node {node.name}"
 

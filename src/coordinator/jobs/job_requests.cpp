@@ -22,15 +22,6 @@ uint64_t film_bytes(const Shot& shot) {
          (film.channel_count() * kUsualSumBytes + film.parts().bytes_in_a_state(shot.samples));
 }
 
-void note_sizes(const Shot& shot, pb::JobRecord& record) {
-  record.set_film_bytes(film_bytes(shot));
-  if (!uses_light_cache(shot)) return;
-  const Shot training = training_shot(shot);
-  record.set_training_bytes(film_bytes(training));
-  record.set_light_cache_bytes(LightCache::most_bytes(training) +
-                               sizeof(uint64_t) * film_tiles(training.window()).count());
-}
-
 void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& record) {
   record.set_scene(old.scene());
   record.set_scene_name(old.scene_name());
@@ -49,6 +40,15 @@ void copy_frame(const pb::JobRecord& old, const Shot& bare, pb::JobRecord& recor
 }
 
 }  // namespace
+
+void note_sizes(const Shot& shot, pb::JobRecord& record) {
+  record.set_film_bytes(film_bytes(shot));
+  if (!uses_light_cache(shot)) return;
+  const Shot training = training_shot(shot);
+  record.set_training_bytes(film_bytes(training));
+  record.set_light_cache_bytes(LightCache::most_bytes(training) +
+                               sizeof(uint64_t) * film_tiles(training.window()).count());
+}
 
 pb::JobRecord outline_of(const pb::SubmitRequest& request) {
   pb::JobRecord record;
