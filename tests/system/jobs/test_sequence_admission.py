@@ -38,6 +38,15 @@ class WhatCanNeverFit(AdmissionTest):
         self.assertIn("on every worker", self.ferry("refine", draft, "--spp", 24, "--detach", expect=2).stderr)
         self.ferry("refine", draft, "--spp", 2)
 
+    def test_a_refinement_is_refused_if_only_a_frame_of_another_size_cannot_fit(self):
+        self.start_writing_farm(2, memory="64MB")
+        lights = {f"lamp{n}": {"type": "point", "position": [n, 0, 3], "intensity": 1, "group": f"g{n}"} for n in range(12)}
+        sizes = {"keys": {"1": [64, 32], "2": [2048, 1024], "3": [64, 32]}}
+        crops = self.lit(aovs=["light_groups"], lights=lights, light_cache="deep", resolution=sizes, crop=[0, 0, 8, 8])
+        draft = self.send(*crops, "--spp", 1, frames="1-3")
+        self.ferry("wait", draft)
+        self.assertIn("on every worker", self.ferry("refine", draft, "--spp", 24, "--detach", expect=2).stderr)
+
     def test_a_later_frames_training_counts_against_the_room_for_images(self):
         self.start_writing_farm(2, memory="512MB")
         self.give_coordinators("--image-space", "4MB")
