@@ -280,6 +280,7 @@ the commits that it cites.
 | [simulator](simulator.md) † | How are rare combinations of faults found? | The real roles run on a seeded clock, network and disk. | 10,000 seeds are 198 simulated hours |
 | [spin-models](spin-models.md) | Is every order of events safe? | Small Spin models are searched exhaustively. | 3.0 M states in the largest |
 | [streams-of-chance](streams-of-chance.md) | How can a role change without failing simulated tests by luck? | Each source of chance has a stream of its own, and scripted tests order fixed frames. | 0 of 756 reshuffled runs fail, for 4 of 530 |
+| [testers-of-0.4.0](testers-of-0.4.0.md) | What did independent testers find before and after the fixes of sequences, outputs and pushes? | Plain jobs were never wrong. Nearly every find was in a sequence, an importer, Blender's add-on or a fix of that day. | 1,722 images exact under 261 faults |
 | [tests-that-depend-on-the-clock](tests-that-depend-on-the-clock.md) | Which tests can stop a landing by bad luck? | Two did, and both are mended. Eleven others that were suspected did not fail. | 384 of 384 runs passed, at loads of up to 129 on 32 cores |
 | [the-pages-checked](the-pages-checked.md) | Do the faults that a review found in the two web pages still show? | No, though for three the page only says what it has not done. | 24 faults, each with a test in Chromium |
 | [weakened-checks](weakened-checks.md) | What did the tests that were weakened after a failure hide? | Each was judged again, and put back or replaced where it was weaker. | Three bugs, of which two are fixed |

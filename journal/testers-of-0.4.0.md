@@ -1,0 +1,60 @@
+# What the testers of 0.4.0 tried and found
+
+**Topic:** Testing. **Question:** What did independent testers find before and after the fixes of sequences, outputs and pushes? **Answer:** Plain jobs were never wrong. Nearly every find was in a sequence, an importer, Blender's add-on or a fix of that day. **Key number:** 1,722 images exact under 261 faults
+
+**Decision.** Each find has a file in [bugs/](bugs/README.md). **Date:** 2027-01-10. **Status:** done.
+
+No tester wrote any of the code. All ran real processes on one machine of 32 cores, at a load of 100 to 190, so nothing here is a timing.
+
+## Before the fixes, at a7ecc76e
+
+The reviewers' lists of wrong pictures and smaller faults were run first, and 3 of their 70 scripts held.
+
+| Part | What held | Finds |
+|---|---|---|
+| The core, under faults | Eleven runs of 4 to 30 workers had 261 faults of 28 kinds and over 13,500 commands. 1,722 images, 1,400 previews and 4,634 readings of written files were exact. The checker caught 21 falsifications of a record | 8 |
+| The clients, shadow catchers, deep images and data layers | 356 frames of 89 random scenes were the same on a farm as on one machine | 11, six of them in Blender's add-on |
+| The operator's tools | Five upgrades from 0452dc73, in place and by a restore; two more with eight kills of the leader each; going back; 165 commands on a full disk; the bundle in an empty root | 11 |
+
+The tester of the core also read the four arguments that a bug has no fix. None covered all of its bug.
+
+| The bug | What the argument left out | Now |
+|---|---|---|
+| [Nobody who is up knows of a change](bugs/nobody-up-knows-of-a-change.md) | A coordinator that kept running knows, and so could the store | Both keep copies |
+| [A backup follows most workers astray](bugs/backup-follows-most-workers-astray.md) | The true store has probes that the copy never had | One worker that sees them stops the backup |
+| A replaced farm that is cut off from the store takes orders | A farm that had seen the claim forgot it at an election | It is recorded |
+| Workers that are all given notice have no heir | [An heir may come within the notice](bugs/workers-miss-a-late-heir.md) | They wait for one |
+
+That tester's record broke no promise. Its scripts broke P2, P11, P51, P55, P107, P115, P124, P168, P170 and P174 of the reviewers' list, and it judged about 85 more to hold. It did not judge the rest.
+
+## After the fixes
+
+| The fixes | What held | Finds |
+|---|---|---|
+| Request keys, one version, passes and patterns, the last workers | 16 kinds of publish between two tasks were refused, and 480 raced Saves lost nothing | 6, five of them new with the fixes |
+| The outputs, and memos of USD stages | The later sequence won 73 rounds under faults. 120 pushes of edited stages equalled fresh bakes, and 26 public stages kept their pixels | 6 |
+
+Two of those finds had been hidden by tests that were replaced with weaker ones. `test_released_sequences` is still weaker than when it was first written, because 0.3.0 kept nothing of a sequence's freed frames.
+
+Nobody but their authors has tried the fixes of a light cache's training, of the writers' memory, or of Blender's add-on.
+
+## Leads that nobody has followed
+
+Most come from reading, or were seen once.
+
+- `farm up --dir . --secure` replaced `server.key` and `server.pem` in a `secrets` folder that had been made for another farm.
+- A backup that is made between the copy of a store and the move is not listed afterwards, and the doctor exits 0.
+- `--allow outputs --exr-compression dwaa` exits 2 on a stage with a variable of `st` or `crypto_material`, which 0452dc73 rendered without those layers.
+- A refinement's size is judged by two example frames, so a keyed kind of light cache might pass and then wait. A keyed resolution was tried, and is refused.
+- A sequence may wait if every worker that can denoise leaves after its submit.
+- With tokens, a refinement is not checked against the files' owners, so that of a sequence from before the upgrade is accepted and then fails. An artist's own file that was copied without its attributes refuses her submit.
+- `OutputFile::look` asks who owns a file before it asks whether that is later, so a restored artist's sequence may fail at an operator's later file.
+- In a versioned bucket, a key that is also a folder of other keys paused its sequence with "another writer keeps changing it".
+- A file of `--versions` is opened for writing, so tasks that run as different users may fail.
+- `History::dated_copies` dates nothing while an earlier recall is open, so a second rewind under a wrong clock may misorder.
+- One small blob was still in the store 100 s after everything was removed, in one run of five.
+- Two runs of one tester's loop of faults ended with no coordinator answering. Their logs were not kept, and four later runs were clean.
+- `verify` of a cancelled job exits 1, which otherwise means "not equal".
+- A `shadow_matte` with a black `background_color` catches no shadow, and says nothing.
+- `wait --ocio-space` starts a process for each layer.
+- Not tried: deep sequences in a bucket through a restore, a frame of over 5 GB, a real Slurm or systemd, and `live` and Hydra with the new layers.
