@@ -59,8 +59,8 @@ and is compared with the descriptor after each read ([an earlier fix](bugs/poiso
 `tests/system/blind_stages.py` draws a show from a seed: references, payloads, classes, variants, instances, relocates, clips, expressions, offsets, search paths, links, tiles and MaterialX files.
 An edit draws one choice again. `system.usd_blind_edits` compares a push with a bake after each, on one core or four, and also makes edits while a push waits for a payload.
 
-About 180 shows were run, as the generator grew, with 11 comparisons each, and 22 more with edits during pushes. Thirty of the 180 had the bake unload every payload as soon as it could. Three found a difference, and each was
-[a result that depended on who read what](bugs/scene-depends-on-who-read-what.md). None found a stale key. One was `Stage.is_animated`, which [the units' design](stage-units.md) had left in doubt.
+About 190 shows were run, as the generator grew, with 11 comparisons each, and 22 more with edits during pushes. Thirty of the 190 had the bake unload every payload as soon as it could. Five found a difference. Three were
+[results that depended on who read what](bugs/scene-depends-on-who-read-what.md), and two [relocated a part out of an instance](bugs/prim-lacks-its-opinions-in-another-payload.md). None found a stale key. One was `Stage.is_animated`, which [the units' design](stage-units.md) had left in doubt.
 That design's other doubts, the look-ups of `shot/roster.py` and `shot/namesakes.py`, gave no stale memo, though the shows have hidden parts and glasses of one name.
 
 ## What it costs
@@ -74,7 +74,7 @@ These are the client's CPU seconds, with its translator, from `bench/usd_edits.p
 | `small:0.1` | 7.1 to 7.6 | 6.5 to 7.3 | 3.9 to 4.4 | 4.0 to 4.1 | 0.8 | 0.8 |
 | `crowd:0.15` | 2.2 to 2.4 | 2.1 to 2.2 | 0.5 to 0.6 | 0.6 | 0.6 | 0.5 to 0.7 |
 
-The differences are within that noise. In a profile of `many:0.3`, looking for borrowers is 2% of the translator's time, and all the noting of sources is 3.5%.
+The differences are within that noise. In a profile of `many:0.3`, looking for borrowers is 2% of the translator's time, looking for relocates 1.5%, and all the noting of sources is 3.5%.
 Checking a UDIM set takes 1.8 ms in a folder of 1,000 files, where the old listing took 0.6.
 
 These kinds are now read at every push: a payload whose loading met a fault of composition anywhere on the stage, and a unit with a file that a file server has had for under a minute.

@@ -9,7 +9,8 @@
 **Cause.** Payloads are loaded as the walk reaches them. USD gives a prim opinions from a payload that is not above it only if the payload is loaded when the prim is composed, and does not compose the prim again when it is.
 
 **Fix.** Before a prim is used, the payloads that it borrows from are loaded, and it is composed again if it would gain anything (`composition/borrowing.py`). Such a prim is a unit of its own, as a payload is.
+Blind edits then showed that USD's key for instances leaves out relocates, so a part that was relocated out of one instance was in all its copies or in none, by the order of loading. Such a prim is no longer an instance.
 
-**Test.** `system.usd_borrowing`, each of whose five tests was seen to fail without the fix.
+**Test.** `system.usd_borrowing`, each of whose seven tests was seen to fail without the fix.
 
-**Cost.** Those payloads stay loaded. On a stage that has payloads, each prim's index is looked at twice more. A borrower within an instance has the whole stage composed again, once for each payload that it needs.
+**Cost.** Overrides under an instance that a part is relocated out of now apply, and its geometry is stored apart. Payloads that lend stay loaded. On a stage that has payloads, each prim's index is looked at twice more. A borrower within an instance has the whole stage composed again, once for each payload that it needs.

@@ -41,12 +41,32 @@ class Borrowing(UsdTest):
                 self.assert_row(pixels, [BLACK, BLACK, GREEN, BLACK] * 2)
                 self.assert_row(pixels, [RED, BLUE, BLACK, BLACK] * 2, y=1)
 
+    def two_rooms(self, arc):
+        rooms = [prim("Xform", f"room{n}", at(4 * n, 0), metadata=f"{arc} = @./room.usda@</room>\ninstanceable = true") for n in range(2)]
+        return prim("Xform", "set", *rooms, prim("Xform", "hand", at(0, 1)))
+
+    def assert_only_the_first_room_lends(self, stage):
+        pixels = self.albedo(stage)
+        self.assert_row(pixels, [BLACK, BLACK, GREEN, BLACK, RED, BLUE, GREEN])
+        self.assert_row(pixels, [RED, BLUE], y=1)
+
+    def test_a_prim_that_is_relocated_out_of_an_instance_stays_in_the_others(self):
+        for arc in ("payload", "references"):
+            self.assert_only_the_first_room_lends(self.stage(self.two_rooms(arc), metadata=relocates(("/set/room0/cup", "/set/hand/cup"))))
+
+    def test_so_does_one_that_an_asset_relocates(self):
+        self.layer("set.usda", self.two_rooms("references"), metadata=relocates(("/set/room0/cup", "/set/hand/cup")))
+        for arcs in ("references = @./set.usda@</set>", "payload = @./set.usda@</set>\ninstanceable = true"):
+            self.assert_only_the_first_room_lends(self.stage(prim("Xform", "set", metadata=arcs)))
+
     def test_a_class_may_be_in_a_payload(self):
         room = prim("Xform", "room", 'token visibility = "invisible"', metadata=ROOM)
         for arc in ("inherits", "specializes"):
             heir = prim("Xform", "heir", metadata=f"{arc} = </room/_painted>")
             shapes = {
                 "plain": [heir],
+                "by a class of its class": [heir.replace("def", "class"), prim("Xform", "one", metadata="inherits = </heir>")],
+                "within a class": [prim("", "_group", heir, specifier="class"), prim("Xform", "one", metadata="inherits = </_group>")],
                 "an instance": [heir.replace("(\n", "(\ninstanceable = true\n")],
                 "within an instance": [prim("", "_group", heir, specifier="class"), prim("Xform", "one", metadata="references = </_group>\ninstanceable = true")],
                 "a prototype": [prim("PointInstancer", "few", "rel prototypes = <heir>\nint[] protoIndices = [0]\npoint3f[] positions = [(0, 0, 0)]", heir)],

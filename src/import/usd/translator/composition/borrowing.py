@@ -5,7 +5,7 @@ from pxr import Pcp, Sdf, Usd
 
 from composition.nodes import by_strength
 
-# USD repeats each of these in the stage's own layers, as an arc of the prim itself. A reference takes a payload unasked.
+# USD repeats each of these in the stage's own layers, wherever it is written. A reference takes a payload unasked.
 BORROWING_ARCS = {Pcp.ArcTypeRelocate, Pcp.ArcTypeInherit, Pcp.ArcTypeSpecialize}
 
 
@@ -25,8 +25,7 @@ class Lenders:
         """The parents of the prims that it borrows from. Whether it has any does not depend on what is loaded."""
         if not self._has_payloads or not (root := prim.GetPrimIndex().rootNode):
             return []
-        sources = [node.path for node in root.children if node.arcType in BORROWING_ARCS and not node.IsDueToAncestor()]
-        parents = (source.StripAllVariantSelections().GetParentPath() for source in sources)
+        parents = (source.StripAllVariantSelections().GetParentPath() for source in _sources_under(root))
         return [parent for parent in parents if self._is_loaded_apart(parent, root.path)]
 
     def _is_loaded_apart(self, path: Sdf.Path, borrower: Sdf.Path) -> bool:
@@ -48,6 +47,33 @@ class Lenders:
         borrows = bool(self.of(prim))
         self._asking.remove(path)
         return borrows
+
+
+def _sources_under(node: Pcp.NodeRef) -> list[Sdf.Path]:
+    """A class may have a class in turn, though the prim has the first only from an ancestor."""
+    sources: list[Sdf.Path] = []
+    for child in node.children:
+        if (kind := child.arcType) in BORROWING_ARCS and not child.IsDueToAncestor():
+            sources.append(child.path)
+        if kind in BORROWING_ARCS or kind == Pcp.ArcTypeVariant:
+            sources += _sources_under(child)
+    return sources
+
+
+def open_instances_that_lend(stage: Usd.Stage) -> None:
+    """A prim that a part is relocated out of is no instance. USD would let it share a prototype with whole copies, and all
+    would have or lack that part according to which was loaded first. An asset's layer is changed in memory."""
+    for layer in list(filter(Sdf.Layer.HasRelocates, stage.GetUsedLayers(includeClipLayers=False))):
+        is_own = stage.HasLocalLayer(layer)
+        edited = stage.GetSessionLayer() if is_own else layer
+        for path in sorted({above for source, _ in layer.relocates for above in source.GetParentPath().GetPrefixes()}):
+            if is_own:  # What is under a payload is not known yet.
+                may_be_one = not (prim := stage.GetPrimAtPath(path)) or prim.IsInstanceable() or not prim.IsLoaded()
+            else:  # All instances of the whole asset have its relocates.
+                may_be_one = not path.IsRootPrimPath()
+            spec = edited.GetPrimAtPath(path)
+            if may_be_one and not (spec and spec.HasInstanceable() and not spec.instanceable):
+                Sdf.CreatePrimInLayer(edited, path).instanceable = False
 
 
 def lacks_a_loan(prim: Usd.Prim) -> bool:

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.arcs import ArcMender
-from composition.borrowing import Lenders, compose_again, lacks_a_loan
+from composition.borrowing import Lenders, compose_again, lacks_a_loan, open_instances_that_lend
 from composition.changes import check_read, note_complaint, note_resolution, note_searches, note_stage, report_files
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
@@ -391,6 +391,7 @@ class Stage:
         self._troubled.update(paths if findings.is_fickle else ())
 
     def _settle_quietly(self, paths: list[Sdf.Path]) -> None:
+        open_instances_that_lend(self.usd)
         for path in paths:
             self.variants.apply_under(self.usd.GetPrimAtPath(path), self._stream)
             while self._diagnostics.TakeUncoalescedDiagnostics() and self._arcs.mend(self.usd):
@@ -421,6 +422,7 @@ class Stage:
 
     def _settle(self, paths):
         with blaming(paths[0]):
+            open_instances_that_lend(self.usd)
             for path in paths:
                 self.variants.apply_under(self.usd.GetPrimAtPath(path), self._stream)
             # Listing the errors visits every prim, so it is done only if USD has complained.
