@@ -134,6 +134,7 @@ Both fail at c65d4a47. Each cause was confirmed by a trial change to the simulat
 - **`--sequences --seed 7710065`** leaves an artist without a place in a queue of one. Both copies of the sequence's scene were lost when the farm had 3 of its 11 frames, and the paused frame keeps the place.
   The lighter is told that no worker has the scene's index, and repeats its submit for ever, since it pushes a lost scene only once it has sent every frame. With a lighter that pushes again, the seed passes.
   On a real farm, the status asked for a push, and the command waited and named the missing blob. Repeated with its key, the command pushed the scene and sent all its 30,000 frames.
+  The lighter now does that: it repeats its submit from any frame that has lost a scene or an image.
 
 ## An audit of the tests that were changed
 

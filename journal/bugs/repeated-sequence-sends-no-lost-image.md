@@ -16,6 +16,7 @@ And `secure_reel` asks for a place for every new sequence, without the exception
 **Fix.** A repeated command now sends every frame, so that the farm can [compare them](key-hides-a-changed-sequence.md). A reel that is unfinished and has lost a blob goes through a submit's steps again, as a repeated job does.
 
 **Test.** `system.lost_shot.LostSkyOfASequence.test_the_sequence_ends_once_it_is_submitted_again`, which fails without the fix.
+The simulated lighter now sends a lost image in the same way, by repeating its submit.
 
 **Cost.** None beyond [that of reading every frame again](../sequence-keys.md).
 

@@ -3,7 +3,6 @@
 // Frames that the farm has already are compared with what it recorded of them.
 
 #include "coordinator/api/api_handler.h"
-#include "coordinator/schedule/job_fit.h"
 
 namespace ferry {
 
@@ -48,16 +47,9 @@ void ApiHandler::submit_sequence(pb::SubmitRequest request, const Reply& reply) 
                       context_.runtime.now() + Reply::kTimeout});
   if (twin != nullptr) return take_frames(asked, asked->first(), reply);
 
-  const std::shared_ptr<Outputs>& outputs = context_.options.outputs;
   if (context_.farm.outputs().empty()) throw BadInput(kNoOutputs);
   check_is_plain_path(asked->request.sequence().write());
   sequences_.check_files_are_free(asked->request, asked->request.sequence());
-  const auto denoises = [&](const auto& worker) {
-    return membership_[worker.second].record.denoisers() > 0;
-  };
-  if (asked->request.sequence().denoise() && !outputs->can_denoise() &&
-      std::ranges::none_of(membership_.known(), denoises))
-    throw BadInput("--denoise: neither the leader nor any worker has the denoiser");
   take_frames(asked, asked->first(), reply);
 }
 
@@ -81,6 +73,15 @@ void ApiHandler::inspect_outputs(const std::shared_ptr<const SequenceRequest>& a
        .bare_shot = reel->first.record.bare_shot()},
       std::move(order), kReportingTime, judge);
   context_.runtime.after(kReportingTime, [judge] { judge({}); });
+}
+
+void ApiHandler::refine_sequence(const pb::SubmitRequest& request, const Sequence& finished,
+                                 const Reply& reply) {
+  if (const Sequence* twin = sequences_.twin_of(request)) return show_job(twin->number(), reply);
+  if (!context_.store.exists()) membership_.require_writers();
+  for (const auto& [first, reel] : finished.reels())
+    require_saved_blobs(reel.needs(), finished.number());
+  show_job(sequences_.refine(request), reply);
 }
 
 // The request's frames before `place` have been dealt with.
@@ -148,12 +149,15 @@ void ApiHandler::secure_reel(const std::shared_ptr<const SequenceRequest>& asked
   const pb::JobRecord& needs = reel->record.needs();
   const Sequence* twin = sequences_.twin_of(asked->request);
   const bool is_repeated = twin != nullptr && first_of(reel->record) < twin->intended().sent();
-  if (twin == nullptr) {
-    check_fit(reel->first.record, &library_.find_kept(asked->request.scene()), membership_);
-    if (membership_.can_take_new_data()) board_.check_room(reel->first.record);
-  } else if (!is_repeated) {
-    check_fit(needs, &library_.find_kept(asked->request.scene()), membership_);
+  if (!is_repeated) sequences_.check_size(asked->request, *reel);
+  if (asked->request.sequence().only_checks()) {
+    pb::ApiResponse response;
+    response.mutable_job();
+    return reply.send(std::move(response));
   }
+  // As for a job, what the farm has lost is stored again even if it has no room for the rest.
+  if (!is_repeated && membership_.can_take_new_data() && !board_.awaits_a_blob_of(needs))
+    sequences_.check_room(asked->request, *reel);
   const auto accept = [this, asked, reel](const Reply& holding) {
     take_frames(asked, accept_reel(*asked, *reel), holding);
   };
