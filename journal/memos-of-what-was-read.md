@@ -84,3 +84,6 @@ These kinds are now read at every push: a payload whose loading met a fault of c
 - `UsdStage::FindLoadable` looked like a cheap way to ask whether a stage has payloads. It walks every copy in a nest of instances, and a test with 36^7 of them never ended.
 - Noting every absent clip as missing seemed the safe side. It stopped a sequence whenever a simulation wrote a later frame. Only the clips next to the frame are noted now, and the others are only in the key.
 - Subsets were first looked at only under meshes. A blind edit found a cube that had one.
+
+**Attempts to break it.** An independent tester's 120 pushes of edited stages with relocates and classes each had a fresh bake's id, and 26 public stages kept 0.3.0's pixels.
+[A `cp -a` beside an asset](bugs/publish-beside-an-asset-fails-a-reading.md) during a bake is still taken for a change.

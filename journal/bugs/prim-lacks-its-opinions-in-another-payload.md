@@ -11,6 +11,9 @@
 **Fix.** Before a prim is used, the payloads that it borrows from are loaded, and it is composed again if it would gain anything (`composition/borrowing.py`). Such a prim is a unit of its own, as a payload is.
 Blind edits then showed that USD's key for instances leaves out relocates, so a part that was relocated out of one instance was in all its copies or in none, by the order of loading. Such a prim is no longer an instance.
 
-**Test.** `system.usd_borrowing`, each of whose seven tests was seen to fail without the fix.
+**Test.** `system.usd_borrowing`, whose tests of relocates and classes were seen to fail without the fix.
 
 **Cost.** Overrides under an instance that a part is relocated out of now apply, and its geometry is stored apart. Payloads that lend stay loaded. On a stage that has payloads, each prim's index is looked at twice more. A borrower within an instance has the whole stage composed again, once for each payload that it needs.
+
+**Attempts to break it.** Of an independent tester's 62 stages, 52 equalled USD's flattening. Opinions were still lost through a class of a class, from an inactive lender, on a subset, and where the class activates the prim.
+The first three are fixed, and [the last is open](class-in-a-payload-cannot-activate-a-prim.md).

@@ -23,3 +23,5 @@
 **Test.** `system.usd_stale_memos.BetweenPushes` and `Cores`, and `system.usd_blind_edits`. Each cause has a case that was seen to fail without the fix.
 
 **Cost.** An instance with several arcs gives its scene another id than before, and other noise where a surface is partly opaque.
+
+**Attempts to break it.** An independent tester found that a class which inherits a class within a payload gave other ids and pixels on 1, 2 and 4 threads. That is fixed.

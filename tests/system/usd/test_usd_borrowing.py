@@ -3,7 +3,7 @@
 import json
 import os
 
-from usd_stages import BLACK, BLUE, GREEN, RED, UsdTest, at, colored, prim, square
+from usd_stages import BINDS, BLACK, BLUE, GREEN, RED, UsdTest, at, bound, colored, glowing, prim, square
 
 ROOM = "payload = @./room.usda@</room>"
 
@@ -40,6 +40,24 @@ class Borrowing(UsdTest):
                 pixels = self.albedo(self.stage(prim("Xform", "copy", at(4, 0), metadata="references = </set>"), prim("Xform", "set", at(0, 0), metadata=arcs)))
                 self.assert_row(pixels, [BLACK, BLACK, GREEN, BLACK] * 2)
                 self.assert_row(pixels, [RED, BLUE, BLACK, BLACK] * 2, y=1)
+
+    def test_an_inactive_prim_may_lend(self):
+        heir = prim("Xform", "heir", metadata="inherits = </room/_painted>")
+        stage = self.stage(prim("Xform", "hand"), heir, prim("Xform", "room", metadata=f"{ROOM}\nactive = false"), metadata=relocates(("/room/cup", "/hand/cup")))
+        self.assert_row(self.albedo(stage), [RED, BLUE, BLACK, RED])
+
+    def test_a_subset_may_have_its_faces_from_a_class(self):
+        self.layer("room.usda", prim("Xform", "room", prim("", "_faces", "int[] indices = [0]", specifier="class")))
+        subset = prim("GeomSubset", "part", 'uniform token familyName = "materialBind"', bound("/glow"), metadata=f"{BINDS}\ninherits = </room/_faces>")
+        self.assert_row(self.emission(self.stage(glowing("glow", GREEN), square("sign", 0, 0, subset), prim("Xform", "room", metadata=ROOM))), [GREEN])
+
+    def test_a_class_may_switch_a_prim_on(self):
+        self.layer("room.usda", prim("Xform", "room", prim("", "_on", metadata="active = true", specifier="class")))
+        self.layer("sign.usda", prim("Xform", "sign", square("face", 0, 0, colored(RED)), metadata="active = false"))
+        sign = prim("Xform", "sign", metadata="inherits = </room/_on>\nreferences = @./sign.usda@</sign>")
+        pixels = self.albedo(self.stage(sign, square("wall", 1), prim("Xform", "room", metadata=ROOM)))
+        with self.known_bug("class-in-a-payload-cannot-activate-a-prim"):
+            self.assert_row(pixels, [RED])
 
     def two_rooms(self, arc):
         rooms = [prim("Xform", f"room{n}", at(4 * n, 0), metadata=f"{arc} = @./room.usda@</room>\ninstanceable = true") for n in range(2)]

@@ -128,6 +128,15 @@ class ChangingFiles(UsdTest):
         said, code = self.read_while(lambda: os.utime(self.folder / "v1", (0, 0)), "v1")
         self.assertEqual(code, 0, said)
 
+    def test_that_may_come_with_a_new_entry_in_the_folder_above(self):
+        def publish():
+            os.utime(self.folder / "v1", (0, 0))
+            self.write("notes.txt", "")
+
+        said, code = self.read_while(publish, "v1")
+        with self.known_bug("publish-beside-an-asset-fails-a-reading", saying="changed while it was being read"):
+            self.assertEqual(code, 0, said)
+
     def test_a_file_beside_it_may_change(self):
         said, code = self.read_while(lambda: self.write("v1/notes.txt", "approved"))
         self.assertEqual(code, 0, said)

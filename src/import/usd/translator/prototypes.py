@@ -125,7 +125,7 @@ class SceneWriter(ItemWriter):
         context, kind = self._context, type_of(prim)
         refuse_applied_schemas(context, prim)
         for subset in [child for child in prim.GetChildren() if child.GetTypeName() == "GeomSubset"]:  # They may make it count as animated.
-            context.stage.load(subset)
+            context.stage.load(context.stage.with_loans(subset))
         if kind in ("Mesh", "BasisCurves"):
             looks = [self._looks.of(prim, scope, subset) for subset in shown_subsets(context, prim)]
             yield Surface(prim, scope, looks)

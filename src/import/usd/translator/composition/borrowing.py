@@ -35,7 +35,7 @@ class Lenders:
             if borrower.HasPrefix(prefix):
                 if prim.IsInstance():  # It is loaded whole.
                     break
-            elif prim.HasPayload() or self._borrows(prim):
+            elif prim.HasPayload() or not prim.IsActive() or self._borrows(prim):
                 return True
         return False
 
@@ -81,6 +81,18 @@ def lacks_a_loan(prim: Usd.Prim) -> bool:
     indexes = prim.GetPrimIndex(), prim.ComputeExpandedPrimIndex()
     has, would_have = (sum(node.hasSpecs and node.CanContributeSpecs() for node in by_strength(index.rootNode)) for index in indexes)
     return bool(has < would_have)
+
+
+def load_if_inactive(stage: Usd.Stage, lender: Sdf.Path) -> bool:
+    """USD refuses to load an inactive prim, but a rule may still cover its payloads. Returns whether the stage has changed."""
+    prims = filter(None, map(stage.GetPrimAtPath, lender.GetPrefixes()))
+    if not (inactive := next((prim.GetPath() for prim in prims if not prim.IsActive()), None)):
+        return False
+    if (rules := stage.GetLoadRules()).IsLoadedWithAllDescendants(inactive):
+        return False
+    rules.LoadWithDescendants(inactive)
+    stage.SetLoadRules(rules)
+    return True
 
 
 def compose_again(prim: Usd.Prim) -> None:

@@ -9,7 +9,7 @@ from collections.abc import Iterator
 from pxr import Ar, Pcp, Sdf, Usd, UsdShade, UsdSkel, UsdUtils
 
 from composition.arcs import ArcMender
-from composition.borrowing import Lenders, compose_again, lacks_a_loan, open_instances_that_lend
+from composition.borrowing import Lenders, compose_again, lacks_a_loan, load_if_inactive, open_instances_that_lend
 from composition.changes import check_read, note_complaint, note_resolution, note_searches, note_stage, report_files
 from composition.clips import missing_clip
 from composition.distinct import ACTIVE_PRIMS, distinct_prims
@@ -169,6 +169,8 @@ class Stage:
                         self.find(lender, needed_by=path)
                     else:
                         self.peek_at(lender)
+                    if load_if_inactive(self.usd, lender):
+                        (self._settle_anew if is_used else self._settle_quietly)([path])
             finally:
                 self._borrowing.remove(path)
             if lacks_a_loan(prim := self.usd.GetPrimAtPath(path)):
