@@ -19,6 +19,7 @@ from check_units import borrowed_locals
 TOOLS = pathlib.Path(__file__).resolve().parent
 WHEELS = pathlib.Path(os.environ.get("FERRY_WHEELS", TOOLS.parent / "build/wheels")).resolve()
 MAX_LINES = 600
+MAX_LINES_OF_WHOLE_FILES = {"hosts/blender/ferry_render.py": 650}  # Users install it as one file, so it cannot be split.
 CODE_FOLDERS = ("src", "tests", "bench", "tools", "deploy", "python", "examples", "hosts")
 JOBS = int(os.environ.get("FERRY_JOBS", len(os.sched_getaffinity(0))))
 
@@ -55,8 +56,8 @@ def check_format(root):
 def check_length(root):
     for path in code_files(root, ".h", ".cpp", ".py", ".sh", ".proto"):
         lines = len((root / path).read_text().splitlines())
-        if lines > MAX_LINES:
-            yield f"{path}: has {lines} lines, and may have {MAX_LINES}; split it by concept"
+        if lines > (most := MAX_LINES_OF_WHOLE_FILES.get(str(path), MAX_LINES)):
+            yield f"{path}: has {lines} lines, and may have {most}; split it by concept"
 
 
 def check_names(root: pathlib.Path) -> Iterator[str]:

@@ -11,9 +11,10 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
 - [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
+- [A command that stops between a frame's two files leaves a new deep image beside an old flat one](deep-file-is-replaced-before-the-flat.md)
 - [In a bucket that has no conditional writes, a late write is undone only while the next leader lives](late-write-to-a-bucket-without-conditions.md)
 - [A user of an etcd member's machine can use up etcd's descriptors](local-user-reaches-etcds-own-ports.md)
-- [After etcd has gone back in time, a farm acts on the old records if no worker that is up has heard of the change](nobody-up-knows-of-a-change.md)
+- [After etcd has gone back in time, a farm acts on the old records if nothing within reach has heard of the change](nobody-up-knows-of-a-change.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [After a rewind of etcd, a wrong clock can make a forgotten change undo a later one](wrong-clock-orders-two-histories.md)
@@ -113,7 +114,9 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [After a rewind of etcd, a sequence's own progress outweighed what people had done to it](progress-outweighs-a-forgotten-change.md)
 - [A queue of frames stopped the handover of last copies](queue-blocks-handover.md)
 - [On nearly full disks the sky of an accepted job was not repaired](queued-sky-is-not-repaired.md)
+- [What etcd had forgotten was lost with the workers, though a coordinator or the store could have kept it](records-die-with-the-workers.md)
 - [An acknowledged refinement lost its shot](refine-loses-its-shot.md)
+- [A worker whose mount was changed to a former copy of the store was still believed](remounted-worker-is-believed.md)
 - [`remove NAME --images` deleted the image of someone who had submitted a file](removal-takes-a-files-image.md)
 - [The removal of one name deleted the images of another](removal-takes-another-names-images.md)
 - [A second `remove NAME --images` took the image of another artist's file](remove-again-takes-a-files-image.md)
@@ -180,6 +183,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Subsurface from Blender 5.2 was 4π times too shallow](blender-5-subsurface-is-shallow.md)
 - [Blender's add-on ignored the film's exposure, and some settings of nodes](blender-add-on-drops-secondary-settings.md)
 - [Blender's add-on rendered some everyday scenes wrongly, with no word](blender-add-on-drops-settings.md)
+- [Blender's add-on drew more things otherwise than Cycles, with no word](blender-add-on-misreads-graphs-and-settings.md)
 - [Brushed metal from Blender was brushed across, and turned the wrong way](blender-anisotropy-turned.md)
 - [Blender's export gave another picture as a sublayer or a reference](blender-export-under-a-shot.md)
 - [Blender's add-on ignored what was muted in the world](blender-ignores-what-is-muted-in-the-world.md)
@@ -624,6 +628,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A busy worker accepted connections more slowly than they came, and was put in quarantine](busy-worker-accepts-too-slowly.md)
 - [Cancelled tries shut a farm with a store for good](cancelled-tries-shut-the-farm.md)
 - [One crash stranded an accepted frame if another disk was small](crash-strands-a-job-beside-a-small-disk.md)
+- [The workers of two machines that could not reach each other took turns in quarantine, and jobs paused](cut-machines-take-turns-for-ever.md)
 - [A worker that reached nobody changed places with its peers for ever, and no job ended](cut-off-worker-changes-places-for-ever.md)
 - [A job whose damaged counts passed its order was traced for ever](damaged-counts-pass-the-order.md)
 - [With a dead name server, an election took a minute, or never ended](dead-name-server-stalls-elections.md)
@@ -754,6 +759,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A bad upload was answered as a fault of the farm](bad-upload-blames-the-farm.md)
 - [A bake did not bound its tables, or a glTF file's JSON](bake-tables-unbounded.md)
 - [`--frames` of a bake is refused even where its pose is the one that is meant](baked-frame-is-refused.md)
+- [Blender's add-on failed on any curve with a bevel, with USD's "Cycle detected"](blender-cannot-render-a-bevelled-curve.md)
 - [Blender's exports were refused for the names of their sets of uv](blender-uv-names-are-refused.md)
 - [A shot that named what a glTF pointer hides stopped the sequence](blinking-gltf-node-stops-a-sequence.md)
 - [A blocker that a light names twice is refused](blocker-named-twice-refused.md)
@@ -864,6 +870,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Long paths were taken for lost, and then slowed the recovery from a real loss](long-paths-are-taken-for-lost.md)
 - [After a restart, `status` called sound regions lost](lost-after-restart.md)
 - [One lost answer held a command for 40 s, whatever its patience](lost-answer-outlasts-patience.md)
+- [A region whose holders were down was given to workers that had only part of it](lost-region-forgets-its-holders.md)
 - [A scene that had lost regions could not be baked again on disks that had room for it](lost-scene-needs-its-room-twice.md)
 - [Many threads took `ferry render` past a small `--memory`](many-threads-pass-memory.md)
 - [A reference to a MaterialX file by a variable expression was an error](materialx-by-an-expression.md)
@@ -948,6 +955,8 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A farm that was short of room forgot shares and priorities](shrunken-farm-forgets-shares.md)
 - [Some of the simulator's faults had been switched off, and some of its checks excused](simulator-checks-narrowed.md)
 - [Scenes' skies filled a small disk](skies-fill-a-small-disk.md)
+- [One machine's slow disk held up every frame](slow-disk-holds-up-every-frame.md)
+- [One machine's slow link held up every frame](slow-link-holds-up-every-frame.md)
 - [A worker that was only slow to load a job got none of its work afterwards](slow-loader-stays-sidelined.md)
 - [A slow store let a replaced farm take an order](slow-store-lets-a-replaced-farm-take-an-order.md)
 - [A Slurm job ended if one of its first tasks was lost at the start](slurm-job-ends-if-a-task-is-lost-at-its-start.md)

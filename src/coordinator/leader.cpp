@@ -68,7 +68,7 @@ std::string describe_wait(const std::vector<WorkerNumber>& workers, const Member
 }  // namespace
 
 Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& endpoint,
-               Election& election, Metadata& metadata, StoreLink& store,
+               Election& election, Metadata& metadata, StoreLink& store, RecentCopies& recent,
                const Election::Entries& entries, std::function<void(Gathering)> on_gathered)
     : context_{options,
                runtime,
@@ -82,6 +82,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
                {runtime, election, entries}},
       membership_(context_, entries, [this](WorkerNumber worker) { forget_worker(worker); }),
       recall_(context_, membership_, entries, std::move(on_gathered)),
+      other_keepers_(context_, membership_, recall_, recent),
       directory_(context_, membership_),
       blob_gc_(context_, membership_, directory_,
                [this](const BlobId& id) { return board_.is_in_use(id); }),
@@ -99,6 +100,7 @@ Leader::Leader(const CoordinatorOptions& options, Runtime& runtime, Endpoint& en
       drainer_(context_, membership_, blob_copier_, record_copier_, library_, board_),
       api_(context_, membership_, directory_, library_, board_, sequences_, drainer_),
       elected_at_(runtime.now()) {
+  membership_.count_last_copies_with(std::bind_front(&Drainer::count_last_copies_on, &drainer_));
   for (const auto& entry : library_.scenes()) {
     if (entry.second.is_shelved()) continue;
     for (const Holders& holders : entry.second.placement())
@@ -244,7 +246,7 @@ void Leader::take_packs(WorkerNumber worker, const pb::JobReport& report) {
   const std::string folder = context_.store.keys().image(report.job());
   for (const std::string& pack : report.packs()) {
     if (!pack.starts_with(folder) || !StoreKeys::pack_at(pack)) continue;
-    put_check_.check(worker, pack, [this, id = report.job(), pack](bool is_believed) {
+    put_check_.check(worker, pack, std::nullopt, [this, id = report.job(), pack](bool is_believed) {
       if (!is_believed) return;
       tell_job(id, [&](Job& job) {
         if (StoredImage* stored = job.image().in_store()) stored->add(pack);
@@ -271,6 +273,7 @@ void Leader::forget_worker(WorkerNumber worker) {
 void Leader::serve(const pb::Request& request, const Endpoint::Respond& respond) {
   if (request.has_gateway()) {
     if (request.gateway().has_take_roll()) {
+      other_keepers_.hear(request.gateway().take_roll());
       backup_check_.hear(request.gateway().take_roll());
       return respond(membership_.take_roll(request.gateway().take_roll()));
     }
@@ -345,7 +348,7 @@ bool Leader::settle() {
     all_reported = all_reported && ((member.is_up() && member.reported > 0) || is_dead);
   }
   const bool is_surveyed = library_.survey();
-  if (!farm_recorded_ || !is_surveyed ||
+  if (!farm_recorded_ || !is_surveyed || other_keepers_.are_awaited() ||
       (!all_reported && context_.runtime.now() - elected_at_ < kLeastSilence))
     return false;
   recall_.review();
@@ -437,6 +440,7 @@ void Leader::review_storage() {
   rollbacks_.review();
   recall_.review();
   record_copier_.review();
+  other_keepers_.review();
   renewal_.review();
   board_.restart_some();
   board_.review_storage(blob_copier_);
@@ -448,7 +452,7 @@ void Leader::review_storage() {
         job == board_.jobs().end() ? nullptr : job->second.image().in_store();
     return stored == nullptr ? 0 : stored->count_lacking();
   });
-  store_keeper_.review(inheritance_.is_settled());
+  store_keeper_.review(inheritance_.is_settled() && recall_.has_heard_the_store);
   blob_gc_.review();
   stray_records_.review();
   context_.clock.review();
@@ -498,7 +502,9 @@ void Leader::send_plan(Membership::Member& member) {
   }
   plan.set_farewell(member.said_goodbye);
   plan.set_may_go(settled_ && member.may_go());
-  if (!member.is_up()) plan.mutable_accusers()->Add(member.accusers.begin(), member.accusers.end());
+  if (member.quarantine) {
+    for (const auto& entry : member.quarantine->accusers) plan.add_accusers(entry.first);
+  }
   if (settled_ && member.recorded && member.sent < context_.plan.revision()) {
     const auto worker = static_cast<WorkerNumber>(member.record.number());
     const uint64_t since = std::exchange(member.sent, context_.plan.revision());

@@ -48,6 +48,7 @@ class TcpTransport final : public Transport {
   size_t backlog(const Address& to) const override;
   bool is_sending_to(const Address& to) override;
   LinkTroubles troubles() const override;
+  std::vector<LinkSample> sample_links() override;
 
  private:
   const LinkSizes sizes_;

@@ -3,6 +3,7 @@
 #include <chrono>
 #include <functional>
 #include <string>
+#include <vector>
 
 #include "base/bytes.h"
 #include "base/units.h"
@@ -18,6 +19,17 @@ struct LinkTroubles {
   uint64_t broken_links = 0;  // They had been made, and then stalled or were closed by their peer.
   uint64_t failed_dials = 0;
   uint64_t late_messages = 0;  // They had not reached their peer's machine after `kLate`.
+};
+
+// How an outgoing link that is in use is doing.
+struct LinkSample {
+  static constexpr std::chrono::milliseconds kLeastWait{50};
+
+  Address to;
+  // How long the network has kept the oldest message from the peer's machine. It is zero if that is
+  // under kLeastWait, or if the peer is only too busy to read.
+  std::chrono::microseconds wait{};
+  uint64_t bytes = 0;  // What has reached the peer since the last sample.
 };
 
 // Whole messages between nodes, used on the loop. A message arrives at most once, and may be lost,
@@ -61,6 +73,7 @@ class Transport {
   virtual bool is_sending_to(const Address& to) { return backlog(to) > 0; }
 
   virtual LinkTroubles troubles() const = 0;
+  virtual std::vector<LinkSample> sample_links() = 0;
 };
 
 }  // namespace ferry

@@ -12,7 +12,6 @@ namespace ferry {
 class Rounds {
  public:
   struct Handlers {
-    std::function<void(pb::TakeRoll&)> describe = [](pb::TakeRoll&) {};
     std::function<void(const pb::GatewayAnswer&)> on_roll = [](const pb::GatewayAnswer&) {};
     // Whether calls await the worker's answers. It is then pinged often, so that they fail soon.
     std::function<bool(const Address&)> is_busy = [](const Address&) { return false; };
