@@ -15,6 +15,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [In a bucket that has no conditional writes, a late write is undone only while the next leader lives](late-write-to-a-bucket-without-conditions.md)
 - [A user of an etcd member's machine can use up etcd's descriptors](local-user-reaches-etcds-own-ports.md)
 - [After etcd has gone back in time, a farm acts on the old records if nothing within reach has heard of the change](nobody-up-knows-of-a-change.md)
+- [A publish beside an asset can fail the reading of a stage](publish-beside-an-asset-fails-a-reading.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
 - [A simulated frame on tiny workers can outlast the simulator's limit](tiny-workers-outlast-the-simulator.md)
 - [After a rewind of etcd, a wrong clock can make a forgotten change undo a later one](wrong-clock-orders-two-histories.md)

@@ -16,4 +16,4 @@ Blind edits then showed that USD's key for instances leaves out relocates, so a 
 **Cost.** Overrides under an instance that a part is relocated out of now apply, and its geometry is stored apart. Payloads that lend stay loaded. On a stage that has payloads, each prim's index is looked at twice more. A borrower within an instance has the whole stage composed again, once for each payload that it needs.
 
 **Attempts to break it.** Of an independent tester's 62 stages, 52 equalled USD's flattening. Opinions were still lost through a class of a class, from an inactive lender, on a subset, and where the class activates the prim.
-The first three are fixed, and [the last is open](class-in-a-payload-cannot-activate-a-prim.md).
+All four are fixed (`fixes2/loans_that_the_walk_passes_over`, and the two `fixes2/class_of_a_class` scripts).

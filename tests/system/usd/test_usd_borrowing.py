@@ -55,9 +55,9 @@ class Borrowing(UsdTest):
         self.layer("room.usda", prim("Xform", "room", prim("", "_on", metadata="active = true", specifier="class")))
         self.layer("sign.usda", prim("Xform", "sign", square("face", 0, 0, colored(RED)), metadata="active = false"))
         sign = prim("Xform", "sign", metadata="inherits = </room/_on>\nreferences = @./sign.usda@</sign>")
-        pixels = self.albedo(self.stage(sign, square("wall", 1), prim("Xform", "room", metadata=ROOM)))
-        with self.known_bug("class-in-a-payload-cannot-activate-a-prim"):
-            self.assert_row(pixels, [RED])
+        instance = prim("", "_group", sign, specifier="class") + prim("Xform", "one", metadata="references = </_group>\ninstanceable = true")
+        for prims in (sign, instance):
+            self.assert_row(self.albedo(self.stage(prims, square("wall", 1), prim("Xform", "room", metadata=ROOM))), [RED])
 
     def two_rooms(self, arc):
         rooms = [prim("Xform", f"room{n}", at(4 * n, 0), metadata=f"{arc} = @./room.usda@</room>\ninstanceable = true") for n in range(2)]

@@ -3,23 +3,20 @@ is within one. USD gives such a prim those opinions only if the payload is loade
 
 from pxr import Pcp, Sdf, Usd
 
+from composition.distinct import distinct_prims
 from composition.nodes import by_strength
 
 # USD repeats each of these in the stage's own layers, wherever it is written. A reference takes a payload unasked.
 BORROWING_ARCS = {Pcp.ArcTypeRelocate, Pcp.ArcTypeInherit, Pcp.ArcTypeSpecialize}
+INACTIVE_PRIMS = Usd.TraverseInstanceProxies(~Usd.PrimIsActive)
 
 
 class Lenders:
-    """It is false for a stage without payloads."""
-
     def __init__(self, stage: Usd.Stage) -> None:
         self._stage = stage
         roots = stage.GetPseudoRoot(), *stage.GetPrototypes()  # USD's own search would go through every copy of a nest of instances.
         self._has_payloads = any(any(map(Usd.Prim.HasPayload, Usd.PrimRange.AllPrims(root))) for root in roots)
         self._asking: set[Sdf.Path] = set()
-
-    def __bool__(self) -> bool:
-        return self._has_payloads
 
     def of(self, prim: Usd.Prim) -> list[Sdf.Path]:
         """The parents of the prims that it borrows from. Whether it has any does not depend on what is loaded."""
@@ -27,6 +24,15 @@ class Lenders:
             return []
         parents = (source.StripAllVariantSelections().GetParentPath() for source in _sources_under(root))
         return [parent for parent in parents if self._is_loaded_apart(parent, root.path)]
+
+    def may_be_active(self, prim: Usd.Prim) -> bool:
+        """What it borrows may switch it on."""
+        return bool(prim.IsActive() or self.of(prim))
+
+    def borrowers_at(self, root: Usd.Prim) -> set[Sdf.Path]:
+        """And under it."""
+        prims = (one for prim in distinct_prims(root) for one in (prim, *prim.GetFilteredChildren(INACTIVE_PRIMS)))
+        return {prim.GetPath() for prim in prims if self.of(prim)} if self._has_payloads else set()
 
     def _is_loaded_apart(self, path: Sdf.Path, borrower: Sdf.Path) -> bool:
         for prefix in path.GetPrefixes():
@@ -96,10 +102,10 @@ def load_if_inactive(stage: Usd.Stage, lender: Sdf.Path) -> bool:
 
 
 def compose_again(prim: Usd.Prim) -> None:
-    """USD does that for a prim that is unloaded and loaded at once. Within an instance it takes all of the stage."""
+    """USD does that for a prim that is unloaded and loaded at once. For one that is inactive or within an instance, it takes all of the stage."""
     stage, path = prim.GetStage(), prim.GetPath()
     rules = stage.GetLoadRules()
-    if prim.IsInstanceProxy():
+    if prim.IsInstanceProxy() or not prim.IsActive():
         stage.SetLoadRules(rules)
     else:
         stage.LoadAndUnload([path], [path], Usd.LoadWithDescendants if rules.IsLoadedWithAllDescendants(path) else Usd.LoadWithoutDescendants)

@@ -203,7 +203,7 @@ class Stage:
                 if not prim.IsLoaded() or not all(inner.IsLoaded() for inner in distinct_prims(prim)):
                     prim = self._load([path, *self._later_copies_of(prim)], Usd.LoadWithDescendants)
                     shared = None
-                if not self.lenders or not (borrowers := {inner.GetPath() for inner in distinct_prims(prim) if self.lenders.of(inner)} - served):
+                if not (borrowers := self.lenders.borrowers_at(prim) - served):
                     break
                 served |= borrowers
                 for borrower in filter(None, map(self.usd.GetPrimAtPath, sorted(borrowers))):

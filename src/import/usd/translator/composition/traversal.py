@@ -10,7 +10,7 @@ from pxr import Gf, Sdf, Usd, UsdGeom, UsdShade, UsdSkel
 
 from composition.animation import travels
 from composition.detail import Detail, detail_of
-from composition.distinct import ACTIVE_PRIMS, distinct_prims
+from composition.distinct import distinct_prims
 from composition.overrides import MisplacedOverrides
 from composition.rigs import skeletons_under
 from composition.stage import UnreadablePayload
@@ -21,6 +21,8 @@ from controls.unread import Controls, control_name, with_controls_of
 from shot.visibility import Visibility
 from shutter import Motion
 from stream import blaming, require_finite
+
+ALL_PRIMS = Usd.TraverseInstanceProxies(Usd.PrimAllPrimsPredicate)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -150,7 +152,7 @@ class Traversal:
 
     def _children_of(self, prim, scope):
         """From the last to the first."""
-        children = reversed(prim.GetFilteredChildren(ACTIVE_PRIMS))
+        children = filter(self._stage.lenders.may_be_active, reversed(prim.GetFilteredChildren(ALL_PRIMS)))
         return [(child.GetPath(), scope) for child in children if scope.prototypes or not child.IsAbstract()]
 
     def _walk(self, pending, root=None):

@@ -61,9 +61,9 @@ def units_under(root: Usd.Prim, lenders: Lenders) -> list[Unit]:
     units: list[Unit] = []
     run: list[Stop] = []  # It is empty if the next prim must start a unit.
     depth = 0  # Of the run's first prim.
-    prims = iter(Usd.PrimRange(root, Usd.PrimIsActive & ~Usd.PrimIsAbstract))
+    prims = iter(Usd.PrimRange(root, ~Usd.PrimIsAbstract))
     next(prims)
-    for prim in prims:
+    for prim in filter(lenders.may_be_active, prims):
         path, is_instance = prim.GetPath(), prim.IsInstanceable()
         is_payload = not is_instance and (prim.HasPayload() or bool(lenders.of(prim)))
         reach = Reach.LATER_STOPS
