@@ -58,7 +58,10 @@ SequenceSender::SequenceSender(const SequenceOptions& options, const FramesOptio
 }
 
 size_t SequenceSender::furthest_behind() const {
-  return std::ranges::min_element(sequences_, {}, &Sequence::next) - sequences_.begin();
+  const auto turn = [&](const Sequence& one) {
+    return std::tuple(one.next == frames_.size(), one.is_put_off, one.next);
+  };
+  return std::ranges::min_element(sequences_, {}, turn) - sequences_.begin();
 }
 
 // It brings that frame as the pass's next.
@@ -137,7 +140,7 @@ void SequenceSender::send_all(FarmClient& farm, const Source& source) {
     } catch (const NotOnTheFarm&) {
       if (++pushes > kMostPushesOfAScene || !source.forget()) throw;
     } catch (const RefusedForNow& refusal) {
-      if (!has_begun() || !await_room(farm, refusal.what())) throw;
+      if (!has_begun() || !(await_room(farm, refusal.what()) || put_off_later_passes())) throw;
     }
   }
 }
@@ -172,6 +175,19 @@ void SequenceSender::send_some(FarmClient& farm, const Source& source, size_t pa
     print_note("Submitted sequence {}{}.\n", own.info.job(),
                sequences_.size() > 1 ? ", for " + own.terms.write() : "");
   }
+}
+
+// A sequence keeps its room until it has all its frames, so a pass that cannot begin must not hold
+// up those that have. Returns false if that is not what is happening.
+bool SequenceSender::put_off_later_passes() {
+  const auto is_under_way = [&](const Sequence& one) {
+    return one.next > 0 && one.next < frames_.size();
+  };
+  if (sequences_[furthest_behind()].next > 0 || std::ranges::none_of(sequences_, is_under_way))
+    return false;
+  for (Sequence& one : sequences_) one.is_put_off = one.next == 0;
+  has_nothing_to_wait_for_ = false;
+  return true;
 }
 
 // Returns false if the farm has long been done with all the frames that it was sent. A scene is

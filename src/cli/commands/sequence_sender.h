@@ -19,6 +19,7 @@ struct SequenceOptions {
 
 // Sends the frames of a sequence for each pass to the farm, which traces the first while the later
 // ones are read. The sequences go in step, so that one reading of a frame serves them all.
+// Passes for which the farm has no room beside the others go afterwards, with a second reading.
 //
 // A command that repeats a request key reads and sends every frame again, from the first. The farm
 // compares each with the one that it has, so no sequence has frames of two versions.
@@ -60,6 +61,7 @@ class SequenceSender {
     pb::JobInfo info;
     uint32_t next = 0;  // The place of the first frame that this command has yet to send.
     bool was_acknowledged_before = false;  // To another command with this key.
+    bool is_put_off = false;               // Until those that have begun have all their frames.
   };
 
   size_t furthest_behind() const;
@@ -70,6 +72,7 @@ class SequenceSender {
   void cancel_all(FarmClient& farm) const;
   void send_some(FarmClient& farm, const Source& source, size_t pass);
   void send_all(FarmClient& farm, const Source& source);
+  bool put_off_later_passes();
   bool await_room(FarmClient& farm, const std::string& refusal);
 
   const OrderOptions& order_;

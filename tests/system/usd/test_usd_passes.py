@@ -267,6 +267,15 @@ class OnAFarm(SequenceTest, PassTest):
             self.assert_delivered(stage, *shot, "--pass", name, frames="1-6", pattern=f"{name}/f.####.exr")
         self.assertEqual(self.deliver(stage, *shot, "--pass", "fx", frames="1-6", pattern="<pass>/f.####.exr")["unchanged"], 6)
 
+    def test_passes_that_have_no_room_together_go_one_after_another(self):
+        self.start_writing_farm(2, memory="256MB")
+        self.give_coordinators("--image-space", "12MB")
+        stage, film = self.write_walk(), ("--resolution", "256x256", "--spp", 1, "--bounces", 0)
+        said = self.ferry("submit", stage, *film, *options_for(*LAYERS), "--frames", "1-2", "--write", "<pass>/f.#.exr").stderr
+        self.assertIn("waits for earlier frames", said)
+        for name in LAYERS:
+            self.assert_delivered(stage, *film, "--pass", name, frames="1-2", pattern=f"{name}/f.#.exr")
+
     def test_a_bad_path_of_any_pass_stops_all_and_a_cancel_stops_only_its_own(self):
         self.start_writing_farm(2)
         order = ("submit", self.write_walk(), *FILM, *options_for("fx", "set"), "--frames", "1-6", "--write", "<pass>/f.#.exr", "--detach")
