@@ -231,16 +231,9 @@ std::vector<Retention::UnusedRoom> Retention::unused_rooms(
   };
   std::vector<UnusedRoom> unused;
   for (const auto& [number, room] : sequences.all()) {
-    Tenant tenant{.artist = room.artist, .jobs = 0};
-    if (room.has_ended) {
-      tenant.kept_for = context_.options.limits.keep_images;
-    } else {
-      tenant = {room.artist,
-                room_taken_by(room.largest, membership_),
-                kLongestGuess,
-                {},
-                room.largest.tiles()};
-    }
+    if (room.has_ended) continue;
+    const uint64_t largest = room_taken_by(room.largest, membership_);
+    Tenant tenant{room.artist, largest, kLongestGuess, {}, room.largest.tiles()};
     for (const uint32_t job : sequences.jobs_of(number)) {
       const pb::JobRecord* record = unfinished(job);
       if (record == nullptr) continue;

@@ -18,7 +18,7 @@ class SequenceRooms {
   struct Room {
     std::string artist;
     std::string scene;       // Of its first frame.
-    bool has_ended = false;  // It is then charged only for the shots and images that it keeps.
+    bool has_ended = false;  // What it still keeps then has only the room that is free.
     pb::JobRecord largest;   // It has only the sizes.
     uint64_t paths = 0;      // Of the frames that are ready to become jobs.
   };

@@ -19,6 +19,10 @@ uint64_t etcd_bytes_of(const NewReel& reel) {
   return reel.record.ByteSizeLong() + reel.first.packed->size();
 }
 
+bool is_kept_for_refining(const Sequence* sequence) {
+  return sequence->is_ending() && !sequence->intended().is_spent();
+}
+
 }  // namespace
 
 // A farm that knows no worker may be about to get any.
@@ -96,10 +100,7 @@ void SequenceBoard::free_finished_frames(Sequence& sequence) {
 std::vector<Sequence*> SequenceBoard::those_in_the_way(const std::string& artist,
                                                        uint64_t etcd_bytes,
                                                        const pb::ReelRecord* reel) {
-  const auto is_kept = [](const Sequence* one) {
-    return one->is_ending() && !one->intended().is_spent();
-  };
-  if (std::ranges::none_of(restless_, is_kept)) return {};
+  if (std::ranges::none_of(restless_, is_kept_for_refining)) return {};
   const ReelShares shares(context_, restless_, artist,
                           ReelShares::Counting::kAlsoThoseKeptForRefining);
   if (shares.why_etcd_cannot_take(etcd_bytes).empty() &&
@@ -107,10 +108,25 @@ std::vector<Sequence*> SequenceBoard::those_in_the_way(const std::string& artist
     return {};
   std::vector<Sequence*> in_the_way;
   std::ranges::copy_if(restless_, std::back_inserter(in_the_way), [&](const Sequence* one) {
-    return is_kept(one) &&
+    return is_kept_for_refining(one) &&
            (one->intended().artist() == artist || shares.is_etcd_too_full_for(etcd_bytes));
   });
   return in_the_way;
+}
+
+// Finished sequences are no tenants of the room for images. They keep their shots and images in
+// what is free of it, and the oldest give way first.
+void SequenceBoard::spend_what_lacks_room() {
+  std::vector<Sequence*> kept;
+  std::ranges::copy_if(restless_, std::back_inserter(kept), is_kept_for_refining);
+  if (kept.empty()) return;
+  uint64_t free = context_.board.room_for_images();
+  for (auto newest = kept.rbegin(); newest != kept.rend(); ++newest) {
+    if (!(*newest)->has_ended()) continue;  // It is still a tenant.
+    const uint64_t bytes = context_.board.shots().bytes_charged_to((*newest)->number());
+    if (bytes > free) (*newest)->spend();
+    free -= min(free, bytes);
+  }
 }
 
 void SequenceBoard::admit(const pb::SubmitRequest& request, const NewReel& reel) {

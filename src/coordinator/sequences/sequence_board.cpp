@@ -150,6 +150,7 @@ void SequenceBoard::expire() {
   LeaderContext& leader = context_.leader;
   if (leader.runtime.now() < next_expiry_) return;
   next_expiry_ = leader.runtime.now() + kUpkeepPeriod;
+  spend_what_lacks_room();
   const Sequence* oldest = nullptr;
   uint64_t frames = 0;
   for (const auto& [number, sequence] : sequences_) {

@@ -56,6 +56,7 @@ class SequenceBoard {
   void cancel_what_it_replaces(const Sequence& sequence);
   void forget_discarded_jobs();
   void expire();
+  void spend_what_lacks_room();
 
   // These are in sequence_admission.cpp, as are the two checks above.
   void check_denoising(const pb::SequenceOrder& order, const pb::FrameSizes::Size& size) const;

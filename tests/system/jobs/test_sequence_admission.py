@@ -143,6 +143,18 @@ class Places(AdmissionTest):
 
 
 class WhatIsFinished(AdmissionTest):
+    def test_its_images_refuse_nothing_and_the_oldest_give_way(self):
+        self.start_writing_farm(2)
+        self.give_coordinators("--image-space", "20MB")
+        numbers = []
+        for seed in range(12):
+            write_exr(self.folder / "sky.exr", dict(zip("RGB", np.random.default_rng(seed).random((3, 512, 1024), np.float32), strict=True)))
+            numbers.append(self.send(*self.lit(lights=[{"type": "environment", "image": "sky.exr"}]), *TINY, frames="1", pattern=f"{seed}.#.exr"))
+            self.ferry("wait", numbers[-1])
+        wait_until(lambda: self.status()["room"]["shot_bytes"] <= 20_000_000, "the oldest skies to go")
+        self.ferry("refine", numbers[0], "--spp", 2, expect=2)
+        self.ferry("refine", numbers[-1], "--spp", 2)
+
     def test_its_scene_takes_no_place_and_goes_with_remove_images(self):
         self.start_writing_farm(2)
         places = self.status()["room"]["most_scenes"]
