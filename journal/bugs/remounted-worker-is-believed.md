@@ -17,4 +17,6 @@ It would also have missed a mount that changed twice in a batch, and made a subm
 
 **Cost.** One listing for each job, beside the listing of the claims that `done` already waited for. A push costs nothing more unless a mount has changed.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found that the fix holds for a mount over the old one, but not for `umount` and then `mount`, which reuses the device number. The push exited 0, and its scene was lost with the workers.
+A volume is now also known by its mount's unique id and its root's time of birth. That script (`fixes4/unmounted_and_mounted_worker_is_still_believed`) passes, and so does a new test of `system.remounts`, which did not end without the change.
+Before Linux 6.8 a mount's id is reused too, so there it takes a file system that gives times of birth.

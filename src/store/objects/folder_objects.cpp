@@ -10,6 +10,7 @@
 
 #include "base/error.h"
 #include "base/hash.h"
+#include "base/system/mount_id.h"
 #include "base/units.h"
 
 namespace ferry {
@@ -31,10 +32,14 @@ bool tells_of_no_room(std::string_view message) {
   });
 }
 
+// A new mount may have the device number that the last one freed, and a root with the same inode.
 uint64_t volume_of(const File& root) {
-  struct stat status {};
-  if (fstat(root.descriptor(), &status) != 0) fail(root.path(), "measure");
-  return hash_of(status.st_dev, status.st_ino);
+  struct statx status {};
+  if (statx(root.descriptor(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME | kUniqueMountId,
+            &status) != 0)
+    fail(root.path(), "measure");
+  return hash_of(status.stx_dev_major, status.stx_dev_minor, status.stx_ino, status.stx_mnt_id,
+                 status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
 // Returns nothing if there is no such name.

@@ -33,18 +33,40 @@ class Remounts(FarmTest):
         # A draft may go while it is being copied.
         subprocess.run(["cp", "-a", self.store, self.former], check=False, stderr=subprocess.DEVNULL)
 
+    def among_the_mounts_of(self, node, *command):
+        subprocess.run(["nsenter", "--target", str(node["pid"]), "--user", "--mount", "--preserve-credentials", *command], check=True)
+
     def remount(self, node):
-        enter = ["nsenter", "--target", str(node["pid"]), "--user", "--mount", "--preserve-credentials"]
-        subprocess.run([*enter, "mount", "--bind", self.former, self.store], check=True)
+        self.among_the_mounts_of(node, "mount", "--bind", self.former, self.store)
+
+    def mount_on_a_new_device(self, node, source):
+        """The store's root becomes a file system of its own, as a share is, and shows the farm's folder of `source`."""
+        script = 'cd "$1"; farm=$(ls); mount -t tmpfs none "$2"; mkdir "$2/$farm"; mount --no-canonicalize --bind "$farm" "$2/$farm"'
+        self.among_the_mounts_of(node, "sh", "-ec", script, "sh", source, self.store)
 
     def test_what_is_acknowledged_is_in_the_true_store(self):
         strays = self.farm.processes("worker")[:2]
         self.give_own_mounts(strays)
+        self.assert_nothing_is_lost_by(self.remount, strays)
+
+    def test_also_if_the_new_mount_has_the_device_number_of_the_old(self):
+        def unmount_and_mount(node):
+            self.among_the_mounts_of(node, "umount", "--lazy", self.store)
+            self.mount_on_a_new_device(node, self.former)
+
+        strays = self.farm.processes("worker")[:2]
+        self.give_own_mounts(strays)
+        wait_until(lambda: any(self.store.glob("*/probe")), "the farm's folder")
+        for worker in strays:
+            self.mount_on_a_new_device(worker, self.store)
+        self.assert_nothing_is_lost_by(unmount_and_mount, strays)
+
+    def assert_nothing_is_lost_by(self, remount, strays):
         self.ferry("push", self.make_harbor("first", "10MB"), "--name", "first")
         self.ferry("submit", "first", *SMALL, "-o", "first.exr")
         self.copy_the_store()
         for worker in strays:
-            self.remount(worker)
+            remount(worker)
         self.ferry("push", self.make_harbor("second", "12MB"), "--name", "second")
         job = self.detach("second", *SMALL)
         self.ferry("wait", job, "-o", "before.exr")

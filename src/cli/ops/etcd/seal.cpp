@@ -8,6 +8,7 @@
 
 #include "base/error.h"
 #include "base/system/file.h"
+#include "base/system/mount_id.h"
 
 namespace ferry {
 namespace {
@@ -16,8 +17,6 @@ namespace fs = std::filesystem;
 
 constexpr const char* kMarker = "seal";
 constexpr const char* kImprint = "seal-imprint";
-// STATX_MNT_ID_UNIQUE. Before Linux 6.8 there is only the plain id, which the next mount may reuse.
-constexpr unsigned kUniqueMountId = 0x4000;
 
 struct statx status_of(const fs::path& path) {
   struct statx status {};
