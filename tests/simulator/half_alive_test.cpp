@@ -4,6 +4,7 @@
 
 #include "simulator/calm_farm.h"
 #include "simulator/load/load_simulation.h"
+#include "support/known_bug.h"
 
 namespace ferry::simulator {
 namespace {
@@ -186,6 +187,30 @@ TEST_F(AilingFarm, TheLastWorkerOfARackIsOnlyRelievedThoughItsDiskIsSlow) {
   EXPECT_TRUE(finishes(order(), 5min));
   EXPECT_EQ(sightings_[Sighting::kQuarantine], 1);
   EXPECT_FALSE(down().contains(worker(3).name));
+}
+
+TEST_F(AilingFarm, TheLastWorkerOfARackIsCalledBackAsItsNeighboursAreFoundDown) {
+  use_a_host_each();
+  const Artist& artist = order();
+  worker(5).disk.latency.set_delay(400ms);
+  ASSERT_TRUE(run_until([&] { return down().contains(worker(5).name); }, 30s));
+  ASSERT_TRUE(finishes(artist, 60s));
+  const std::string lagging = worker(5).name;
+  for (int lost = 0; lost < 2; ++lost) farm_.lose(worker(3));
+  for (int step = 0; step < 1000; ++step, run_for(10ms)) ASSERT_LT(down().size(), 3U);
+  EXPECT_EQ(down().size(), 2U);
+  EXPECT_FALSE(down().contains(lagging));
+}
+
+TEST_F(AilingFarm, AMendedDiskComesBackThoughAllDisksHaveSlowedMeanwhile) {
+  use_a_host_each();
+  worker(1).disk.latency.set_delay(1s);
+  EXPECT_TRUE(finishes(order(), 20s));
+  ASSERT_TRUE(run_until([&] { return down().contains(worker(1).name); }, 30s));
+  for (size_t index = 0; index < 6; ++index) worker(index).disk.latency.set_delay(30ms);
+  testing::known_bug("mended-machine-stays-out", run_until([&] { return down().empty(); }, 60s),
+                     "it is as fast as the others, and still out after a minute");
+  EXPECT_TRUE(run_until([&] { return down().empty(); }, 90min));
 }
 
 }  // namespace

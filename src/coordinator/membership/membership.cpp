@@ -97,21 +97,28 @@ void Membership::review_recalls(bool is_due) {
 // What the farm can spare depends on who is up, so that is judged first. Returns true if anything
 // has changed but why some worker is down.
 bool Membership::judge_all() {
-  Circumstances farm{.now = last_review_, .spares_the_lagging = can_spare_the_lagging()};
+  Circumstances farm{.now = last_review_};
   size_t crashing = 0;
   bool has_drains = false;
-  for (Member& member : members_) {
+  const auto judge_one = [&](Member& member) {
     const bool was_up = member.is_up();
     farm.silence_limit = detector_.silence_limit(member);
     member.standing = judge(member, farm);
     if (member.keeps_crashing(farm.now)) ++crashing;
     has_drains |= member.record.draining();
-    if (member.is_up() == was_up) continue;
+    if (member.is_up() == was_up) return;
     context_.runtime.info("worker {} is {}", LogField("worker", member.record.name()),
                           LogField("state", was_up ? "down" : "up"));
-    if (!was_up) continue;
+    if (!was_up) return;
     member.down_since = farm.now;
     if (!member.is_straggler) speeds_.forget(static_cast<WorkerNumber>(member.record.number()));
+  };
+  for (Member& member : members_) {
+    if (!member.lags()) judge_one(member);
+  }
+  farm.spares_the_lagging = can_spare_the_lagging();
+  for (Member& member : members_) {
+    if (member.lags()) judge_one(member);
   }
   farm.silence_limit = kMostSilence;
   // A new worker may come at any moment. Only a farm with a store has no need to wait for one.
