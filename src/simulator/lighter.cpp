@@ -154,7 +154,8 @@ void Lighter::consider(const pb::JobInfo& job) {
       throw Violation("{} is done without {}", plan_.key, file->first);
   }
   // The farm says what it waits for, and its user repeats the command.
-  if (const auto frame = job.reason().empty() ? std::nullopt : frame_with_lost_blobs()) {
+  if (job.state() != pb::JobInfo::PAUSED) return;
+  if (const std::optional<uint32_t> frame = frame_with_lost_blobs()) {
     next_ = *frame;
     pose_.reset();
   }
