@@ -99,3 +99,7 @@ Half of its 360 working frames took over 44 s. Nor did three frames at once on 8
 - **The handover when two machines are cut from two others.** Neighbours share many regions, and a frame waits for those until a third machine has them.
 - **Probes that fail in a full port,** which would be taken for a cut after 3 s.
 - **A machine at half speed beside a crowd,** with and without it. One host never showed its cost, and nothing here changes how it is treated.
+
+## Attempts to break it
+
+An independent tester saw no sound machine put out on a very busy host, and no job paused when a machine died beside a cut, a slow link or a slow disk. A mended machine stayed out for over 100 s once the leader's own link was slower, and a submit was sometimes refused just before a lagging machine was called back.

@@ -47,3 +47,9 @@ To count all the jobs first keeps the promise of three, but an urgent sequence w
 ## What is left
 
 - A sequence of 0.3.0 has no sizes. It gets its room as its frames come into hand, and its refinement is judged only by the frames that this release has read.
+
+## Attempts to break it
+
+An independent tester found that passes of one command wait for each other's room for ever if together they pass the artist's half, which 0.3.0 wrote. 21 acknowledged sequences all ended exactly through elections, killed workers, pauses and two upgrades from 0.3.0.
+[The passes now take turns](bugs/passes-wait-for-each-others-room.md), and [finished sequences give way](bugs/finished-sequences-refuse-the-next.md). Two costs remain. On two default workers an artist's twelfth waiting 4K sequence exits 75,
+where 0.3.0 took 60. And a sequence that is paused for its outputs, or waits behind a paused one, still counts as backlog, so an autoscaler may keep idle workers (`fixes3/stuck_sequence_counts_as_backlog`).

@@ -33,10 +33,14 @@ That tester's record broke no promise. Its scripts broke P2, P11, P51, P55, P107
 |---|---|---|
 | Request keys, one version, passes and patterns, the last workers | 16 kinds of publish between two tasks were refused, and 480 raced Saves lost nothing | 6, five of them new with the fixes |
 | The outputs, and memos of USD stages | The later sequence won 73 rounds under faults. 120 pushes of edited stages equalled fresh bakes, and 26 public stages kept their pixels | 6 |
+| The admission of sequences | 21 sequences wrote 168 exact files through 38 kills of the leader, 27 of workers and two upgrades | 3, all new with the fix |
+| The other keepers of records, remounts, and the quarantine of half-alive machines | Restores, moves of the store and 21 backups were right. No sound machine was put out in about 25 small farms | 5 |
 
 Two of those finds had been hidden by tests that were replaced with weaker ones. `test_released_sequences` is still weaker than when it was first written, because 0.3.0 kept nothing of a sequence's freed frames.
+The simulated lighter had been loosened to resend lost blobs in any state, and again does so only for a paused sequence. A tester read the changes to `HostedJobs`, `LastingFault` and `Membership`, and found none less strict.
+In `written_sequences.Files` an artist no longer overwrites an operator's file, since that is now refused.
 
-Nobody but their authors has tried the fixes of a light cache's training, of the writers' memory, or of Blender's add-on.
+Nobody but their authors has tried the fixes of a light cache's training, of the writers' memory, or of Blender's add-on. The same goes for the fixes of these four testers' finds.
 
 ## Leads that nobody has followed
 
@@ -52,6 +56,10 @@ Most come from reading, or were seen once.
 - In a versioned bucket, a key that is also a folder of other keys paused its sequence with "another writer keeps changing it".
 - A file of `--versions` is opened for writing, so tasks that run as different users may fail.
 - `History::dated_copies` dates nothing while an earlier recall is open, so a second rewind under a wrong clock may misorder.
+- The simulator's mix of rewinds and reclaimed workers can break the invariant "a tile's keepers are different members". It still loses a change in 4 seeds of 75 with no store, and in 1 with a store.
+- `--sequences --seed 2067` runs out of time on workers of 512 KB.
+- With a slow link and a cut at once on four machines, one frame took 33 s for 3 s. A throttle on one worker of a shared disk is not detected.
+- A lone coordinator under a new name never moves the outputs while the records name others that are gone (`fixes2/gone_coordinators_vote_on_the_outputs`).
 - One small blob was still in the store 100 s after everything was removed, in one run of five.
 - Two runs of one tester's loop of faults ended with no coordinator answering. Their logs were not kept, and four later runs were clean.
 - `verify` of a cancelled job exits 1, which otherwise means "not equal".

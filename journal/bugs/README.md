@@ -9,12 +9,12 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 ## Open
 
 - [On starved workers, a frame can take minutes while one of eight is replaced every 3 s](churn-outruns-repairs.md)
-- [A class within a payload cannot switch a prim on](class-in-a-payload-cannot-activate-a-prim.md)
 - [A count fell if a keeper was lost as etcd went back in time](count-falls-beside-a-lost-keeper.md)
 - [Twelve small frames on a simulated farm that is short of memory outlast their time](crowded-tiny-farm-crawls.md)
 - [A command that stops between a frame's two files leaves a new deep image beside an old flat one](deep-file-is-replaced-before-the-flat.md)
 - [In a bucket that has no conditional writes, a late write is undone only while the next leader lives](late-write-to-a-bucket-without-conditions.md)
 - [A user of an etcd member's machine can use up etcd's descriptors](local-user-reaches-etcds-own-ports.md)
+- [A mended machine stays in quarantine if the whole farm has slowed meanwhile](mended-machine-stays-out.md)
 - [After etcd has gone back in time, a farm acts on the old records if nothing within reach has heard of the change](nobody-up-knows-of-a-change.md)
 - [A publish beside an asset can fail the reading of a stage](publish-beside-an-asset-fails-a-reading.md)
 - [A job that made way for another left its artist far behind](resting-job-loses-its-share.md)
@@ -687,6 +687,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [Large scene records made a whole plan too big to send](oversized-plan.md)
 - [A tile state over 1 MB was dropped, and traced again for ever](oversized-tile-state.md)
 - [A frame that lacked texture pages stopped every other frame](parked-hits-stop-other-frames.md)
+- [The passes of one command waited for each other's room for ever](passes-wait-for-each-others-room.md)
 - [Paused jobs kept the push that they waited for off the disks](paused-queue-refuses-its-scene.md)
 - [A paused frame's tiles on a small disk stopped another frame](paused-tiles-strand-another-job.md)
 - [Two programs that poll for backups starve each other](polled-backups-starve-each-other.md)
@@ -806,6 +807,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [`ferry explain` blames regions and memory for a bad network](explain-names-the-wrong-limit.md)
 - [A studio's type that falls back to a USD shape was refused](fallback-shape-refused.md)
 - [`info` and `render` did not take a scene that a farm holds](farm-scene-not-readable.md)
+- [The skies and shots of finished sequences refused new sequences for an hour](finished-sequences-refuse-the-next.md)
 - [A first pass's senders could swamp a busy receiver](first-pass-swamps-a-receiver.md)
 - [New workers repeated their first reads of a small store](first-reads-of-the-store-are-repeated.md)
 - [The history checker called every worker absent, now and then](flaky-audit.md)
@@ -975,6 +977,7 @@ reviewer's script, and a mark such as D4 names an entry in the reviewers' ledger
 - [A light that is stretched at some frames cannot be aimed or resized by a shot](stretched-light-changes-its-type.md)
 - [A pbrt camera's stretch was dropped in silence](stretched-pbrt-camera.md)
 - [A USD spot that is stretched at some frames refuses a spot's keys there](stretched-spot-changes-its-type.md)
+- [A submit was refused just before a lagging machine was called back](submit-is-refused-before-a-machine-is-called-back.md)
 - [`ferry submit FILE` refused a camera that stood at zero or above it](submit-refuses-sound-shot.md)
 - [A plain submit took a name that was pushed with layers](submit-takes-a-name-pushed-with-layers.md)
 - [A submit waits for a frozen worker](submit-waits-for-a-frozen-worker.md)

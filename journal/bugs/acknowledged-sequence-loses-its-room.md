@@ -13,3 +13,7 @@
 **Test.** `system.sequence_admission.KeptRoom`, which fails without the fix, and `SequenceBoardTest.ASequenceKeepsRoomOnTheDisksFromItsSubmitToItsEnd`.
 
 **Cost.** A sequence that waits takes a place in the queue and room on the disks, as a job that waits does.
+
+## Attempts to break it
+
+An independent tester filled the room for images with other artists' jobs beside four acknowledged sequences, and killed the leader. All four ended; small workers and drains were not tried.

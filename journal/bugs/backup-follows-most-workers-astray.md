@@ -21,4 +21,4 @@ If every node that is up has the copy, the farm cannot tell that from a failover
 
 **Cost.** A standby with the wrong mount stops backups, and so does one such worker on a farm with a lone coordinator. A leader with no standby waits for one for the first 2 s of its term. A backup costs each worker one read, and waits up to 5 s for a worker whose store hangs. A probe has up to 2 KB, and a term's first is read before it is written.
 
-**Attempts to break it.** An independent tester gave a former copy to the leader and up to three of four real workers, with the standby or the other workers dead or frozen, and to the standby alone. Each of those six backups exited 75, and named the nodes that missed it. With only two workers astray, the backup was in the true store.
+**Attempts to break it.** An independent tester gave a former copy to the leader and up to three of four real workers, with the standby or the other workers dead or frozen, and to the standby alone. Each of those six backups exited 75, and named the nodes that missed it. With only two workers astray, the backup was in the true store. An independent tester made 21 backups after elections, with no workers or with one stale worker, and none was refused. With all nodes but one worker on a former copy, four in a row exited 75.

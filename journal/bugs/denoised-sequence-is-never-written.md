@@ -13,3 +13,7 @@
 **Test.** `system.sequence_admission.WhatCanNeverFit.test_a_frame_that_nobody_can_denoise_is_refused`, which fails without the fix.
 
 **Cost.** None. If the workers that can denoise leave after the submit, the sequence waits for one, as a job waits for a worker that can load it.
+
+## Attempts to break it
+
+An independent tester keyed only the last frame to 4K with `--denoise`, on workers of 256 MB, and the submit exited 2. A small denoised sequence was written.

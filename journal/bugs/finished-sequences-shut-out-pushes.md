@@ -13,3 +13,7 @@
 **Test.** `system.sequence_admission.WhatIsFinished`, which fails without the fix.
 
 **Cost.** None.
+
+## Attempts to break it
+
+An independent tester removed a scene with `--images` beside finished sequences and an unfinished one, across an election. The unfinished one ended, and the scene then went; 1,024 scenes were not tried.

@@ -19,4 +19,4 @@ A light cache that keys turned on for later frames, or that a refinement turned 
 
 **Cost.** None.
 
-**Attempts to break it.** None.
+**Attempts to break it.** An independent tester made only frame 31 of 60 too large, and the submit exited 2. Sequences that skip the large frame, or grow or shrink within the room, were written.

@@ -12,7 +12,7 @@ is started with only those two. The name means the older scene, until one of the
 worker that was up at the time. Every coordinator must also have been restarted since, and the store must lack the change: there is none, it is down, or
 the coordinators stopped within a second or two of the change. For a change in the last second or so before the fault, only its three keepers have heard of it.
 
-**Fix.** [The coordinators and the store now keep copies too](records-die-with-the-workers.md). For what is left no fix is possible that keeps the other promises. Take two histories that are the same up to the backup. In the first, the change is
+**Fix.** [The coordinators and the store now keep copies too](records-die-with-the-workers.md). Where there is no store, or it is down, no fix is possible that keeps the other promises. Take two histories that are the same up to the backup. In the first, the change is
 acknowledged while only the workers A are up, etcd goes back, and then only the other workers, B, are up. In the second, nobody asks for the change, etcd
 loses nothing, and the workers A die. The coordinators have been restarted, there is no store, and etcd and the workers B hold the same bytes in both. So the farm does the
 same in both. In the second it must go on, since [the promises](../../docs/promises.md) say that it does with any two workers, and finishes
@@ -30,4 +30,6 @@ Where any worker that is up has heard of the change, [the farm now waits](old-re
 **Cost.** None.
 
 **Attempts to break it.** An independent review read the argument, and found no gap in it. It ran nothing. A later tester showed that it covered less than the bug: it
-had assumed that a coordinator knows nothing, and that a store is of no use unless it is waited for. A flag by which an operator makes a restored farm wait for all its workers was not built.
+had assumed that a coordinator knows nothing, and that a store is of no use unless it is waited for. A flag by which an operator makes a restored farm wait for all its workers was not built. An independent tester accepted the argument for a farm whose store is absent or down. It does not cover an orderly stop just after a change, or a store that was added after it, and both lost the change on the real program.
+Those two cases can be fixed, and no fix has been tried: a coordinator that is told to stop could make a last put, and a new store could be given a renewal of all the copies
+(`fixes4/orderly_stop_leaves_the_last_change_out_of_the_store` and `fixes4/rewind_more add`).

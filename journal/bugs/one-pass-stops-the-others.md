@@ -13,3 +13,7 @@
 **Test.** `system.usd_passes.OnAFarm.test_a_bad_path_of_any_pass_stops_all_and_a_cancel_stops_only_its_own`, which fails without the fix.
 
 **Cost.** One more request for each pass but the first.
+
+## Attempts to break it
+
+An independent tester cancelled the middle pass, and then the last, of three while the command was sending, and killed the leader. The other passes ended, and the command exited 1.

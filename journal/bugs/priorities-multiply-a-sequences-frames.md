@@ -13,3 +13,7 @@
 **Test.** `system.sequence_admission.Places`, which fails without the fix.
 
 **Cost.** A higher priority may waste a tenth of three frames, or wait for one frame to end.
+
+## Attempts to break it
+
+An independent tester sent an urgent animated sequence past three endless frames, which it overtook, and which then went on. 83 random changes of priority and 47 pauses stopped no sequence and no other artist's draft.

@@ -16,4 +16,4 @@ The simulator showed the same [with workers that are reclaimed](../simulator.md#
 **Cost.** A coordinator uses 1 MB more, or up to 32 MB while the store is down. While records change, the leader makes one put a second, and about as many deletions. The store keeps up to 64 MB.
 A new leader waits up to 2 s for one listing, and as long for the standbys if half of its workers are absent or have empty disks.
 
-**Attempts to break it.** None yet.
+**Attempts to break it.** An independent tester found no harm from the copies in two restores, three moves, an upgrade from 0.3.0 and five rewinds with empty workers, one with a revoked token. A cancel and a removal just before an orderly stop were undone by a rewind, and a store that was added later lacked the earlier changes.

@@ -20,4 +20,4 @@ The simulated lighter now sends a lost image in the same way, by repeating its s
 
 **Cost.** None beyond [that of reading every frame again](../sequence-keys.md).
 
-**Attempts to break it.** After `ferry forget` of both workers, the sequence failed within 50 s and said why. The same command then wrote all eight files, exactly.
+**Attempts to break it.** After `ferry forget` of both workers, the sequence failed within 50 s and said why. The same command then wrote all eight files, exactly. An independent tester emptied every worker's disk and killed the leader, with `--queue 1`. The same command with its key brought back the scene and the sky, and all eight files were exact.

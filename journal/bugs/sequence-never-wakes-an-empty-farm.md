@@ -13,3 +13,7 @@
 **Test.** `system.sequence_admission.KeptRoom.test_all_its_frames_count_as_backlog_even_with_no_worker` and `FramesShot.IsForEtcdHoweverLargeSinceNoClientHasIt`, which fail without the fix.
 
 **Cost.** A frame whose shot is over 64 KB writes that to etcd, compressed, and erases it at its end.
+
+## Attempts to break it
+
+An independent tester sent four sequences, one with 1,500 lights, to a farm with a store and no worker; they counted as backlog, also after an election, and ended on empty workers. But a sequence that is paused for its outputs, or waits behind a paused one, keeps its whole backlog.

@@ -13,3 +13,7 @@
 **Test.** `system.sequence_admission.KeptRoom.test_shots_that_wait_leave_room_for_images`, which fails without the fix, and the tests of etcd's room in `SequenceBoardTest`.
 
 **Cost.** A sequence with large shots waits sooner for its own frames. A draft whose shots take over a quarter of etcd's room may be refined only once; its refinement can then be refined.
+
+## Attempts to break it
+
+An independent tester found that the skies and shots of finished sequences do not give way in the room for images, and refuse new sequences for an hour. A pan of 60 frames past 1,500 lamps ended in 6 MB of room, through an election.
