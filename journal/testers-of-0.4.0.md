@@ -39,6 +39,7 @@ That tester's record broke no promise. Its scripts broke P2, P11, P51, P55, P107
 Two of those finds had been hidden by tests that were replaced with weaker ones. `test_released_sequences` is still weaker than when it was first written, because 0.3.0 kept nothing of a sequence's freed frames.
 The simulated lighter had been loosened to resend lost blobs in any state, and again does so only for a paused sequence. A tester read the changes to `HostedJobs`, `LastingFault` and `Membership`, and found none less strict.
 In `written_sequences.Files` an artist no longer overwrites an operator's file, since that is now refused.
+The test that a sequence reads an image once used to save all its images again in between, which is now refused as two versions. It removes them instead, and a second test demands the refusal. Nobody else has checked these two changes.
 
 Nobody but their authors has tried the fixes of a light cache's training, of the writers' memory, or of Blender's add-on. The same goes for the fixes of these four testers' finds.
 

@@ -82,31 +82,46 @@ TEST(FramesOption, AFolderThatExistsKeepsItsHash) {
   EXPECT_EQ(numbered(folder / "take#2/##/a#1.###.exr", 7), folder / "take#2/07/a#1.007.exr");
 }
 
-TEST(ShotOptions, AnImageIsReadOnceThoughOthersComeAndGo) {
-  const testing::TemporaryFolder folder;
-  write_file_atomically(folder / "flicker.json", bytes_of(R"({"lights": [
+class FlickeringSky : public ::testing::Test {
+ protected:
+  FlickeringSky() {
+    write_file_atomically(folder_ / "flicker.json", bytes_of(R"({"lights": [
       {"type": "environment", "image": "sky.pfm"},
       {"type": "environment", "image": {"keys": {"1": "a.pfm", "2": "b.pfm", "3": "a.pfm"}}}]})"));
-  const auto save = [&](char brightness) {
+    options_.add_to(command_);
+    command_.parse("--shot " + (folder_ / "flicker.json").string());
+    save('8');
+  }
+
+  void save(char brightness) {
     for (const char* name : {"sky.pfm", "a.pfm", "b.pfm"})
-      write_file_atomically(folder / name,
+      write_file_atomically(folder_ / name,
                             bytes_of("PF\n2 1\n-1\n" + std::string(24, brightness++)));
-  };
-  const std::vector<NamedShot> shots{{"day", shot_to_json({})}};
-  CLI::App command;
-  ShotOptions options;
-  options.add_to(command);
-  command.parse("--shot " + (folder / "flicker.json").string());
-  save('8');
-  const ChosenShot first = options.choose(shots, 1);
-  save('=');
-  const ChosenShot second = options.choose(shots, 2);
-  const ChosenShot third = options.choose(shots, 3);
+  }
+  ChosenShot frame(int number) { return options_.choose(shots_, number); }
+
+  const testing::TemporaryFolder folder_;
+  const std::vector<NamedShot> shots_{{"day", shot_to_json({})}};
+  CLI::App command_;
+  ShotOptions options_;
+};
+
+TEST_F(FlickeringSky, AnImageIsReadOnceThoughOthersComeAndGo) {
+  const ChosenShot first = frame(1);
+  for (const char* name : {"sky.pfm", "a.pfm"}) std::filesystem::remove(folder_ / name);
+  const ChosenShot second = frame(2);
+  const ChosenShot third = frame(3);
   EXPECT_EQ(std::get<EnvironmentLight>(second.shot.lights[0].source).image,
             std::get<EnvironmentLight>(first.shot.lights[0].source).image);
   EXPECT_EQ(second.files->size(), 2);
   EXPECT_EQ(shot_to_json(third.shot), shot_to_json(first.shot));
   EXPECT_EQ(*third.files, *first.files);
+}
+
+TEST_F(FlickeringSky, ALaterFramesImageIsRefusedIfAnEarlierOneHasBeenSavedAgain) {
+  frame(1);
+  save('=');
+  EXPECT_THROW(frame(2), BadInput);
 }
 
 TEST(ShotOptions, DefaultToTheFirstShotOrTheNamedOne) {
