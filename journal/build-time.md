@@ -39,6 +39,21 @@ An edit of one file now compiles its whole unit, which takes about 30 s in place
 `.ci/run` starts the sanitizers' builds, clang-tidy and the planted bugs at idle priority, beside the tests. The tests that take more than two processors start first. In a fresh folder they used to start last,
 since a narrower test took every processor that came free, and the longest of them then ended long after all the others.
 
+The whole of `.ci/run` took 61 minutes at 0452dc73, where the guards and the sanitized tests waited for the other tests. They now run beside them, and so do several planted bugs at once. Nothing less is checked.
+These figures are of one run on 32 cores, with a partly warm compiler cache, and with other work on the machine for its first 15 minutes.
+
+| Part | CPU minutes | Passed or ended after |
+|---|---|---|
+| The build of `ferry`, and the quick lints | 28 | 3 min |
+| The guards | 6 | 10 min |
+| clang-tidy, and the check of units | 85 | 24 min |
+| The planted bugs | 37 | 25 min |
+| The sanitizers' builds | 101 | 26 min |
+| The 3,022 tests, which ran for 22 minutes, and their build | 382 | 28 min |
+
+That is about 640 CPU minutes before the sanitized tests, which start last, and an empty cache adds about 100. So 30 minutes is near what 32 cores allow, and a run from nothing has not been shown to meet it.
+What is left to gain is in the tests, clang-tidy and the sanitizers' builds.
+
 ## What went wrong
 
 - Two classes were both named `ferry::Spread`. That was undefined behaviour before, and the units brought it to light.

@@ -43,6 +43,18 @@ The test that a sequence reads an image once used to save all its images again i
 
 Nobody but their authors has tried the fixes of a light cache's training, of the writers' memory, or of Blender's add-on. The same goes for the fixes of these four testers' finds.
 
+## Where the work stands
+
+All 43 scripts of the reviewers' list of lost and stale frames hold on the code of this entry's commit. The four of half-alive machines held on their author's branch, as did those of admission and of the writers' memory, except that nobody ran the one with a frame of over 5 GB.
+
+These are still to do.
+
+- A recorded run with sequences over shared files, a bucket and edited stages, on new seeds and after the fixes. The record above is from before them.
+- The half-alive faults on 400 real workers. No real machines were used, and the quarantine's sensor for links has met only network namespaces and the simulator.
+- What the fixes cost the main job, by turns with 0452dc73. Only the guards were run, and none of the 42 failed.
+- The other 67 scripts of wrong pictures and smaller faults, the older stalls, a verdict for every promise, and a shorter manual.
+- The [open bugs](bugs/README.md#open). Two cases of [the change that nobody knows of](bugs/nobody-up-knows-of-a-change.md) have a fix that is yet to be tried.
+
 ## Leads that nobody has followed
 
 Most come from reading, or were seen once.
