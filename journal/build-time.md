@@ -52,6 +52,7 @@ These figures are of one run on 32 cores, with a partly warm compiler cache, and
 | The 3,022 tests, which ran for 22 minutes, and their build | 382 | 28 min |
 
 That is about 640 CPU minutes before the sanitized tests, which start last, and an empty cache adds about 100. So 30 minutes is near what 32 cores allow, and a run from nothing has not been shown to meet it.
+At 01075757, with a warm cache on a quiet machine, all of it passed in 23 minutes. The tests took 451 CPU minutes then, and the sanitized tests 94.
 What is left to gain is in the tests, clang-tidy and the sanitizers' builds.
 
 ## What went wrong

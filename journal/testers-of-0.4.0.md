@@ -45,11 +45,14 @@ Nobody but their authors has tried the fixes of a light cache's training, of the
 
 ## Where the work stands
 
-All 43 scripts of the reviewers' list of lost and stale frames hold on the code of this entry's commit. The four of half-alive machines held on their author's branch, as did those of admission and of the writers' memory, except that nobody ran the one with a frame of over 5 GB.
+All 43 scripts of the reviewers' list of lost and stale frames hold on the code of 01075757. The four of half-alive machines held on their author's branch, as did those of admission and of the writers' memory, except that nobody ran the one with a frame of over 5 GB.
+
+The reviewers' load and checker then ran on 01075757 with three new seeds, 93101 to 93103. They had sequences in shared folders, edited stages, outputs that failed, a store in a folder and in a bucket, a restore and rewinds of etcd.
+Under 60 faults no rule was broken, and 953 images and 2,591 readings of written files were exact. The first start of seed 93103 failed before any load, because the program was being linked again. `./run demo` rendered an exact frame.
 
 These are still to do.
 
-- A recorded run with sequences over shared files, a bucket and edited stages, on new seeds and after the fixes. The record above is from before them.
+- A recorded run whose outputs are in a bucket, which that load cannot do. And a new tester's attempt at the fixes that are named above as untried.
 - The half-alive faults on 400 real workers. No real machines were used, and the quarantine's sensor for links has met only network namespaces and the simulator.
 - What the fixes cost the main job, by turns with 0452dc73. Only the guards were run, and none of the 42 failed.
 - The other 67 scripts of wrong pictures and smaller faults, the older stalls, a verdict for every promise, and a shorter manual.
